@@ -1,0 +1,13 @@
+//go:build !linux
+
+package clock
+
+import "crypto/rand"
+
+var processBootID = rand.Text()
+
+// Now returns the process clock. Controllers are supported on Linux only.
+func (System) Now() Instant { return ReadProcessClock() }
+
+// BootID is random for each process, because Now restarts with the process.
+func (System) BootID() string { return processBootID }

@@ -1,0 +1,34 @@
+// Package ids gives the cluster's numeric identifiers distinct types.
+// The value 0 always means "none", and the store never reuses a value.
+package ids
+
+import "fmt"
+
+type (
+	// Controller survives a rejoin, unlike the member's Raft ID.
+	Controller uint32
+	// Router identifies an enrolled router.
+	Router uint32
+	// Identity identifies a device, host or administrator.
+	Identity uint32
+	// Service identifies a service.
+	Service uint32
+	// Incarnation is random for each start of a process.
+	Incarnation uint64
+	// Epoch orders the owners of the circuits of one ingress incarnation.
+	Epoch uint64
+	// Binding is random for each listener.
+	Binding uint64
+)
+
+// Circuit is unique without coordination, because its ingress names it.
+type Circuit struct {
+	Ingress     Router
+	Incarnation Incarnation
+	Sequence    uint64
+}
+
+// String returns the form that the API and logs use.
+func (c Circuit) String() string {
+	return fmt.Sprintf("%d-%x-%d", c.Ingress, uint64(c.Incarnation), c.Sequence)
+}

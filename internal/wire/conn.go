@@ -1,0 +1,226 @@
+package wire
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// A frame is a 4-byte big-endian payload length, a FrameType and the payload.
+const headerSize = 5
+
+// maxPooledSize bounds the buffers that are kept for reuse.
+const maxPooledSize = 8 << 20
+
+var (
+	// ErrQueueFull means that the frame was dropped and the connection is still usable.
+	ErrQueueFull = errors.New("send queue is full")
+	// ErrFrameTooLarge means that a frame exceeds Limits.MaxFrameSize.
+	ErrFrameTooLarge = errors.New("frame is too large")
+)
+
+// An idle connection holds no buffer and no writer goroutine.
+var (
+	sendBuffers    = sync.Pool{New: func() any { return new([]byte) }}
+	receiveBuffers = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// Limits bounds a connection's memory, in bytes.
+type Limits struct {
+	// MaxFrameSize bounds the payload of a received frame.
+	MaxFrameSize int
+	// MaxQueueSize is the backlog at which Send refuses frames. SendMessage
+	// has twice as much, so that data cannot crowd out signaling.
+	MaxQueueSize int
+}
+
+// Message is a protobuf message with generated marshaling.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// Conn sends and receives frames. Sending never blocks, is safe for concurrent
+// use and batches the frames that queue up during one write. One goroutine at
+// a time may call ReadFrame.
+type Conn struct {
+	transport    net.Conn
+	limits       Limits
+	lastReceived atomic.Int64
+	header       [headerSize]byte
+	received     *[]byte
+
+	// mutex is a leaf in every lock order.
+	mutex    sync.Mutex
+	queue    *[]byte
+	flushing bool
+	draining bool
+	closed   bool
+}
+
+// NewConn takes ownership of transport, whose handshake is complete.
+func NewConn(transport net.Conn, limits Limits) *Conn {
+	conn := &Conn{transport: transport, limits: limits}
+	conn.lastReceived.Store(int64(clock.ReadProcessClock()))
+	return conn
+}
+
+// ReadFrame returns the next frame. The payload is valid until the next call.
+func (c *Conn) ReadFrame() (FrameType, []byte, error) {
+	if c.received != nil {
+		releaseBuffer(&receiveBuffers, c.received)
+		c.received = nil
+	}
+	if _, err := io.ReadFull(c.transport, c.header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int64(binary.BigEndian.Uint32(c.header[:]))
+	if size > int64(c.limits.MaxFrameSize) {
+		return 0, nil, fmt.Errorf("%w: size=%d limit=%d", ErrFrameTooLarge, size, c.limits.MaxFrameSize)
+	}
+	c.received = receiveBuffers.Get().(*[]byte)
+	*c.received = slices.Grow(*c.received, int(size))[:size]
+	if _, err := io.ReadFull(c.transport, *c.received); err != nil {
+		return 0, nil, err
+	}
+	c.lastReceived.Store(int64(clock.ReadProcessClock()))
+	return FrameType(c.header[4]), *c.received, nil
+}
+
+// LastReceived returns when the last frame arrived, on clock.ReadProcessClock.
+func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.lastReceived.Load()) }
+
+// Send queues one frame whose payload is a copy of parts, concatenated.
+func (c *Conn) Send(frameType FrameType, parts ...[]byte) error {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	payload, err := c.reserveFrame(frameType, size, c.limits.MaxQueueSize)
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		payload = payload[copy(payload, part):]
+	}
+	return nil
+}
+
+// SendMessage queues message as a FrameMessage. Signaling must not be lost
+// unnoticed, so ErrQueueFull also closes the connection.
+func (c *Conn) SendMessage(message Message) error {
+	size := message.SizeVT()
+	c.mutex.Lock()
+	payload, err := c.reserveFrame(FrameMessage, size, 2*c.limits.MaxQueueSize)
+	if err == nil {
+		_, err = message.MarshalToSizedBufferVT(payload)
+	}
+	c.mutex.Unlock()
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		c.Close()
+	}
+	return err
+}
+
+// QueueSize returns the bytes that wait for the next write.
+func (c *Conn) QueueSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queue == nil {
+		return 0
+	}
+	return len(*c.queue)
+}
+
+// reserveFrame appends a frame header and returns the space for its payload.
+// The caller holds mutex until it has filled that space.
+func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int) ([]byte, error) {
+	if c.closed || c.draining {
+		return nil, net.ErrClosed
+	}
+	if c.queue == nil {
+		c.queue = sendBuffers.Get().(*[]byte)
+	}
+	queue := *c.queue
+	if len(queue) >= queueLimit {
+		return nil, ErrQueueFull
+	}
+	queue = slices.Grow(queue, headerSize+size)
+	queue = append(binary.BigEndian.AppendUint32(queue, uint32(size)), byte(frameType))
+	*c.queue = queue[:len(queue)+size]
+	if !c.flushing {
+		c.flushing = true
+		go c.flushQueue()
+	}
+	return (*c.queue)[len(queue):], nil
+}
+
+func (c *Conn) flushQueue() {
+	for {
+		c.mutex.Lock()
+		batch, draining := c.queue, c.draining
+		c.queue = nil
+		c.flushing = batch != nil
+		c.mutex.Unlock()
+		if batch == nil {
+			if draining {
+				c.Close()
+			}
+			return
+		}
+		_, err := c.transport.Write(*batch)
+		releaseBuffer(&sendBuffers, batch)
+		if err != nil {
+			c.Close()
+		}
+	}
+}
+
+// CloseAfterFlush closes the connection once the queued frames are written,
+// or after timeout. It does not block.
+func (c *Conn) CloseAfterFlush(timeout time.Duration) {
+	c.mutex.Lock()
+	c.draining = true
+	flushing := c.flushing
+	c.mutex.Unlock()
+	if flushing {
+		time.AfterFunc(timeout, c.Close)
+	} else {
+		c.Close()
+	}
+}
+
+// Close drops the queued frames and makes ReadFrame fail. It is idempotent and
+// sends no TLS alert, which could block on a silent peer.
+func (c *Conn) Close() {
+	c.mutex.Lock()
+	alreadyClosed := c.closed
+	c.closed, c.queue = true, nil
+	c.mutex.Unlock()
+	if alreadyClosed {
+		return
+	}
+	transport := c.transport
+	if secured, ok := transport.(*tls.Conn); ok {
+		transport = secured.NetConn()
+	}
+	_ = transport.Close()
+}
+
+func releaseBuffer(pool *sync.Pool, buffer *[]byte) {
+	if cap(*buffer) <= maxPooledSize {
+		*buffer = (*buffer)[:0]
+		pool.Put(buffer)
+	}
+}
