@@ -1,0 +1,97 @@
+package token
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Each kind of statement has its own versioned prefix, so that a signature is
+// never valid for another kind, for a JWT or for a TLS handshake.
+const (
+	beaconDomain       = "holdfast beacon v1\x00"
+	loginDomain        = "holdfast login v1\x00"
+	diskCounterDomain  = "holdfast disk counter v1\x00"
+	clusterEpochDomain = "holdfast cluster epoch v1\x00"
+)
+
+// encodeStatement is unambiguous because each domain has a fixed field count.
+func encodeStatement(domain, clusterID string, suffix []byte, fields ...uint64) []byte {
+	statement := make([]byte, 0, len(domain)+4+len(clusterID)+8*len(fields)+len(suffix))
+	statement = append(statement, domain...)
+	statement = append(binary.BigEndian.AppendUint32(statement, uint32(len(clusterID))), clusterID...)
+	for _, field := range fields {
+		statement = binary.BigEndian.AppendUint64(statement, field)
+	}
+	return append(statement, suffix...)
+}
+
+func verifyStatement(publicKey ed25519.PublicKey, statement, signature []byte) bool {
+	return len(publicKey) == ed25519.PublicKeySize && ed25519.Verify(publicKey, statement, signature)
+}
+
+// SignBeacon returns a beacon for the cluster time now.
+func SignBeacon(key SigningKey, clusterID string, now time.Time) *wirev1.Beacon {
+	beacon := &wirev1.Beacon{TimeMs: now.UnixMilli(), ControllerId: uint32(key.ID.Controller), KeyId: key.ID.Key}
+	beacon.Signature = ed25519.Sign(key.Private, encodeBeacon(clusterID, beacon))
+	return beacon
+}
+
+// VerifyBeacon reports whether publicKey signed beacon.
+func VerifyBeacon(publicKey ed25519.PublicKey, clusterID string, beacon *wirev1.Beacon) bool {
+	return verifyStatement(publicKey, encodeBeacon(clusterID, beacon), beacon.GetSignature())
+}
+
+func encodeBeacon(clusterID string, beacon *wirev1.Beacon) []byte {
+	return encodeStatement(beaconDomain, clusterID, nil,
+		uint64(beacon.GetTimeMs()), uint64(beacon.GetControllerId()), uint64(beacon.GetKeyId()))
+}
+
+// SignLogin returns a device's proof that it was attached to routerID at or
+// after the time of beacon.
+func SignLogin(key ed25519.PrivateKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon) []byte {
+	return ed25519.Sign(key, encodeLogin(clusterID, routerID, beacon))
+}
+
+// VerifyLogin reports whether signature is publicKey's SignLogin. It does not verify beacon.
+func VerifyLogin(publicKey ed25519.PublicKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon, signature []byte) bool {
+	return verifyStatement(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
+}
+
+// The proof covers the beacon's signature, which nobody can predict. A router
+// therefore cannot collect proofs for a future time.
+func encodeLogin(clusterID string, routerID ids.Router, beacon *wirev1.Beacon) []byte {
+	return encodeStatement(loginDomain, clusterID, beacon.GetSignature(), uint64(routerID), uint64(beacon.GetTimeMs()))
+}
+
+// SignDiskCounter sets counter.Signature, with a controller's node key.
+func SignDiskCounter(key ed25519.PrivateKey, clusterID string, counter *wirev1.DiskCounter) {
+	counter.Signature = ed25519.Sign(key, encodeDiskCounter(clusterID, counter))
+}
+
+// VerifyDiskCounter reports whether publicKey signed counter.
+func VerifyDiskCounter(publicKey ed25519.PublicKey, clusterID string, counter *wirev1.DiskCounter) bool {
+	return verifyStatement(publicKey, encodeDiskCounter(clusterID, counter), counter.GetSignature())
+}
+
+func encodeDiskCounter(clusterID string, counter *wirev1.DiskCounter) []byte {
+	return encodeStatement(diskCounterDomain, clusterID, nil,
+		uint64(counter.GetControllerId()), counter.GetClusterEpoch(), counter.GetRaftId(), counter.GetCounter())
+}
+
+// SignClusterEpoch sets epoch.Signature, with the node key of epoch.SignerId.
+func SignClusterEpoch(key ed25519.PrivateKey, clusterID string, epoch *wirev1.ClusterEpoch) {
+	epoch.Signature = ed25519.Sign(key, encodeClusterEpoch(clusterID, epoch))
+}
+
+// VerifyClusterEpoch reports whether publicKey signed epoch.
+func VerifyClusterEpoch(publicKey ed25519.PublicKey, clusterID string, epoch *wirev1.ClusterEpoch) bool {
+	return verifyStatement(publicKey, encodeClusterEpoch(clusterID, epoch), epoch.GetSignature())
+}
+
+func encodeClusterEpoch(clusterID string, epoch *wirev1.ClusterEpoch) []byte {
+	return encodeStatement(clusterEpochDomain, clusterID, epoch.GetId(), epoch.GetNumber(), uint64(epoch.GetSignerId()))
+}
