@@ -1,0 +1,71 @@
+package lease
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// quorumWindow is how long after a renewal Status reports Quorum.
+const quorumWindow = 2 * time.Second
+
+// Status is a controller's condition at one instant. Read it before the
+// configuration snapshot that it is meant to vouch for.
+type Status struct {
+	// Ready is false while the member has an empty or old disk, or is fenced.
+	Ready bool
+	// Quorum reports a recent renewal. It is advisory: writes and linearizable
+	// reads prove quorum themselves.
+	Quorum bool
+	// Age is the time since the controller proved that its state was current.
+	Age      time.Duration
+	AgeKnown bool
+	// ClusterTime is the zero Time if unknown. It is known whenever AgeKnown is true.
+	ClusterTime time.Time
+}
+
+// Record is the input from which Status is derived at any later instant.
+type Record struct {
+	Ready bool
+	// RenewedAt is when the last successful renewal was sent. It is valid if Renewed is true.
+	RenewedAt clock.Instant
+	Renewed   bool
+	// Resumed means that RenewedAt was read from disk, and so says nothing about quorum.
+	Resumed bool
+	// TimeOrigin is the cluster time at clock.Instant 0, or the zero Time if unknown.
+	TimeOrigin time.Time
+}
+
+// StatusAt returns the Status at now.
+func (r Record) StatusAt(now clock.Instant) Status {
+	status := Status{Ready: r.Ready}
+	if r.TimeOrigin.IsZero() {
+		return status
+	}
+	status.ClusterTime = r.TimeOrigin.Add(time.Duration(now))
+	if r.Renewed {
+		status.Age, status.AgeKnown = max(now.Sub(r.RenewedAt), 0), true
+		status.Quorum = r.Ready && !r.Resumed && status.Age < quorumWindow
+	}
+	return status
+}
+
+// Lease shares the latest Record. It is safe for concurrent use.
+type Lease struct {
+	clock  clock.Clock
+	record atomic.Pointer[Record]
+}
+
+// New returns a Lease that is not ready.
+func New(source clock.Clock) *Lease {
+	lease := &Lease{clock: source}
+	lease.Store(Record{})
+	return lease
+}
+
+// Store replaces the record.
+func (l *Lease) Store(record Record) { l.record.Store(&record) }
+
+// Status takes no lock and does not allocate.
+func (l *Lease) Status() Status { return l.record.Load().StatusAt(l.clock.Now()) }
