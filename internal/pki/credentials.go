@@ -1,0 +1,128 @@
+package pki
+
+import (
+	"crypto/ecdh"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// RouterAddress says where a device reaches a router.
+type RouterAddress struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Credentials is what a node or device needs to join its cluster. It is
+// immutable once shared: to change a field, copy the struct.
+type Credentials struct {
+	ClusterID string
+	Role      Role
+	ID        uint32
+	Name      string
+	Key       ed25519.PrivateKey
+	// Chain is DER, leaf first.
+	Chain [][]byte
+	// Roots is DER. It has several entries during a rotation of the CA.
+	Roots [][]byte
+	// RevokedIssuers holds the DER SubjectPublicKeyInfo of removed controllers'
+	// intermediate CAs. ClientTLS refuses servers that they signed.
+	RevokedIssuers [][]byte
+	// Controllers holds HOST:PORT addresses.
+	Controllers []string
+	Routers     []RouterAddress
+
+	// TLSKey is the key of Chain[0], and is set for a controller only.
+	TLSKey *ecdsa.PrivateKey
+	// Issuer is set for a controller only.
+	Issuer *Issuer
+}
+
+// GenerateKey returns a new key for a node or device.
+func GenerateKey() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// NewCredentials returns the credentials that chain grants to key, after
+// verifying chain against roots.
+func NewCredentials(key ed25519.PrivateKey, chain, roots [][]byte) (*Credentials, error) {
+	certificates, err := parseChain(chain)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyChain(certificates, roots); err != nil {
+		return nil, err
+	}
+	leaf, err := parseLeaf(certificates[0])
+	if err != nil {
+		return nil, err
+	}
+	if !leaf.PublicKey.Equal(key.Public()) {
+		return nil, fmt.Errorf("certificate %q is for another key", leaf.Name)
+	}
+	return &Credentials{ClusterID: leaf.ClusterID, Role: leaf.Role, ID: leaf.ID, Name: leaf.Name, Key: key, Chain: chain, Roots: roots}, nil
+}
+
+// WithChain returns a copy of c that holds a renewed certificate for the same subject.
+func (c *Credentials) WithChain(chain, roots [][]byte) (*Credentials, error) {
+	renewed, err := NewCredentials(c.Key, chain, roots)
+	if err != nil {
+		return nil, err
+	}
+	if renewed.ClusterID != c.ClusterID || renewed.Role != c.Role || renewed.ID != c.ID {
+		return nil, fmt.Errorf("renewed certificate names %s %d in cluster %q, expected %s %d in %q",
+			renewed.Role, renewed.ID, renewed.ClusterID, c.Role, c.ID, c.ClusterID)
+	}
+	result := *c
+	result.Chain, result.Roots = chain, roots
+	return &result, nil
+}
+
+// PublicKey returns the public half of Key.
+func (c *Credentials) PublicKey() ed25519.PublicKey { return c.Key.Public().(ed25519.PublicKey) }
+
+// ReadValidity returns the leaf certificate's validity period.
+func (c *Credentials) ReadValidity() (notBefore, notAfter time.Time, err error) {
+	if len(c.Chain) == 0 {
+		return time.Time{}, time.Time{}, errors.New("credentials hold no certificate")
+	}
+	leaf, err := x509.ParseCertificate(c.Chain[0])
+	if err != nil {
+		return time.Time{}, time.Time{}, fmt.Errorf("parse leaf certificate: %w", err)
+	}
+	return leaf.NotBefore, leaf.NotAfter, nil
+}
+
+// ExchangeKey derives the X25519 key for tickets.
+func (c *Credentials) ExchangeKey() *ecdh.PrivateKey { return DeriveExchangeKey(c.Key) }
+
+// SigningKey derives a controller's token signing key. A rotation commits the
+// public half for a new keyID, so no secret has to reach the data directory.
+func (c *Credentials) SigningKey(keyID uint32) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(deriveSecret(c.Key, fmt.Sprintf("holdfast signing key v1 %d", keyID)))
+}
+
+// DeriveExchangeKey derives the X25519 key that belongs to key.
+func DeriveExchangeKey(key ed25519.PrivateKey) *ecdh.PrivateKey {
+	exchangeKey, err := ecdh.X25519().NewPrivateKey(deriveSecret(key, "holdfast exchange key v1"))
+	if err != nil {
+		panic("X25519 refused a 32-byte key: " + err.Error())
+	}
+	return exchangeKey
+}
+
+func deriveSecret(key ed25519.PrivateKey, purpose string) []byte {
+	secret, err := hkdf.Key(sha256.New, key.Seed(), nil, purpose, 32)
+	if err != nil {
+		panic("HKDF refused a 32-byte output: " + err.Error())
+	}
+	return secret
+}

@@ -1,0 +1,236 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// fileVersion is the version of the credentials and root key formats.
+const fileVersion = 1
+
+// OpenSSL skips the PEM types that it does not know, so curl accepts a
+// credentials file as its client certificate and key.
+const (
+	blockHeader      = "HOLDFAST HEADER"
+	blockTLSKey      = "PRIVATE KEY"
+	blockCertificate = "CERTIFICATE"
+	blockRoot        = "HOLDFAST ROOT"
+	blockNodeKey     = "HOLDFAST NODE KEY"
+	blockIssuerKey   = "HOLDFAST ISSUER KEY"
+	blockRootKey     = "HOLDFAST ROOT KEY"
+)
+
+type fileHeader struct {
+	Version        int             `json:"version"`
+	Controllers    []string        `json:"controllers,omitempty"`
+	Routers        []RouterAddress `json:"routers,omitempty"`
+	RevokedIssuers [][]byte        `json:"revoked_issuers,omitempty"`
+}
+
+// bundle is the content of a PEM file, by block type.
+type bundle map[string][][]byte
+
+var blockOrder = []string{blockHeader, blockTLSKey, blockCertificate, blockRoot, blockNodeKey, blockIssuerKey, blockRootKey}
+
+func (b bundle) encode() []byte {
+	var content []byte
+	for _, blockType := range blockOrder {
+		for _, der := range b[blockType] {
+			content = append(content, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der})...)
+		}
+	}
+	return content
+}
+
+func (b bundle) save(path string, header fileHeader, keys map[string]crypto.Signer) error {
+	header.Version = fileVersion
+	encodedHeader, err := json.Marshal(header)
+	if err != nil {
+		return err
+	}
+	b[blockHeader] = [][]byte{encodedHeader}
+	for blockType, key := range keys {
+		der, err := x509.MarshalPKCS8PrivateKey(key)
+		if err != nil {
+			return err
+		}
+		b[blockType] = [][]byte{der}
+	}
+	return WritePrivateFile(path, b.encode())
+}
+
+func decodeBundle(content []byte) (bundle, fileHeader, error) {
+	blocks := bundle{}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blocks[block.Type] = append(blocks[block.Type], block.Bytes)
+	}
+	var header fileHeader
+	if len(blocks[blockHeader]) != 1 {
+		return nil, header, fmt.Errorf("not a Holdfast key file: expected one %s block", blockHeader)
+	}
+	if err := json.Unmarshal(blocks[blockHeader][0], &header); err != nil {
+		return nil, header, fmt.Errorf("parse %s block: %w", blockHeader, err)
+	}
+	if header.Version != fileVersion {
+		return nil, header, fmt.Errorf("format version=%d, expected %d", header.Version, fileVersion)
+	}
+	return blocks, header, nil
+}
+
+func parseKey[Key crypto.Signer](blocks bundle, blockType string) (Key, error) {
+	var key Key
+	if len(blocks[blockType]) != 1 {
+		return key, fmt.Errorf("expected one %s block, found %d", blockType, len(blocks[blockType]))
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(blocks[blockType][0])
+	if err != nil {
+		return key, fmt.Errorf("parse %s block: %w", blockType, err)
+	}
+	key, ok := parsed.(Key)
+	if !ok {
+		return key, fmt.Errorf("%s block holds a %T, expected a %T", blockType, parsed, key)
+	}
+	return key, nil
+}
+
+// Save replaces the file at path atomically, with mode 0600.
+func (c *Credentials) Save(path string) error {
+	keys := map[string]crypto.Signer{blockTLSKey: c.Key}
+	if c.Issuer != nil {
+		keys = map[string]crypto.Signer{blockTLSKey: c.TLSKey, blockNodeKey: c.Key, blockIssuerKey: c.Issuer.key}
+	}
+	header := fileHeader{Controllers: c.Controllers, Routers: c.Routers, RevokedIssuers: c.RevokedIssuers}
+	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.save(path, header, keys)
+}
+
+// LoadCredentials reads and verifies a file that Save wrote.
+func LoadCredentials(path string) (*Credentials, error) {
+	return loadFile(path, "credentials", parseCredentials)
+}
+
+func loadFile[Content any](path, description string, parse func([]byte) (*Content, error)) (*Content, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", description, err)
+	}
+	parsed, err := parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s file %s: %w", description, path, err)
+	}
+	return parsed, nil
+}
+
+func parseCredentials(content []byte) (*Credentials, error) {
+	blocks, header, err := decodeBundle(content)
+	if err != nil {
+		return nil, err
+	}
+	keyBlock := blockTLSKey
+	if len(blocks[blockNodeKey]) > 0 {
+		keyBlock = blockNodeKey
+	}
+	key, err := parseKey[ed25519.PrivateKey](blocks, keyBlock)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := NewCredentials(key, blocks[blockCertificate], blocks[blockRoot])
+	if err != nil {
+		return nil, err
+	}
+	credentials.Controllers, credentials.Routers, credentials.RevokedIssuers = header.Controllers, header.Routers, header.RevokedIssuers
+	if credentials.Role == RoleController {
+		if err := credentials.loadControllerKeys(blocks); err != nil {
+			return nil, err
+		}
+	}
+	return credentials, nil
+}
+
+func (c *Credentials) loadControllerKeys(blocks bundle) error {
+	tlsKey, err := parseKey[*ecdsa.PrivateKey](blocks, blockTLSKey)
+	if err != nil {
+		return err
+	}
+	issuerKey, err := parseKey[*ecdsa.PrivateKey](blocks, blockIssuerKey)
+	if err != nil {
+		return err
+	}
+	chain, err := parseChain(c.Chain)
+	if err != nil {
+		return err
+	}
+	if len(chain) < 3 || !tlsKey.PublicKey.Equal(chain[0].PublicKey) || !issuerKey.PublicKey.Equal(chain[1].PublicKey) {
+		return errors.New("controller keys do not match the certificate chain")
+	}
+	c.TLSKey = tlsKey
+	c.Issuer = &Issuer{clusterID: c.ClusterID, key: issuerKey, parsed: chain[1], chain: c.Chain[1 : len(c.Chain)-1]}
+	return nil
+}
+
+// Save writes the root's certificates and private key atomically, with mode 0600.
+func (r *Root) Save(path string) error {
+	certificates := [][]byte{r.Certificate}
+	if r.CrossCertificate != nil {
+		certificates = append(certificates, r.CrossCertificate)
+	}
+	return bundle{blockCertificate: certificates}.save(path, fileHeader{}, map[string]crypto.Signer{blockRootKey: r.key})
+}
+
+// LoadRoot reads a file that Root.Save wrote.
+func LoadRoot(path string) (*Root, error) { return loadFile(path, "root key", parseRoot) }
+
+func parseRoot(content []byte) (*Root, error) {
+	blocks, _, err := decodeBundle(content)
+	if err != nil {
+		return nil, err
+	}
+	key, err := parseKey[*ecdsa.PrivateKey](blocks, blockRootKey)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := parseChain(blocks[blockCertificate])
+	if err != nil {
+		return nil, err
+	}
+	if len(chain) == 0 || !key.PublicKey.Equal(chain[0].PublicKey) || len(chain[0].Subject.Organization) != 1 {
+		return nil, errors.New("root key does not match the certificate")
+	}
+	root := &Root{ClusterID: chain[0].Subject.Organization[0], Certificate: chain[0].Raw, key: key, parsed: chain[0]}
+	if len(chain) > 1 {
+		root.CrossCertificate = chain[1].Raw
+	}
+	return root, nil
+}
+
+// EncodeRoots returns DER certificates as the PEM that `curl --cacert` reads.
+func EncodeRoots(roots [][]byte) []byte { return bundle{blockCertificate: roots}.encode() }
+
+// WritePrivateFile replaces the file at path atomically, with mode 0600. A
+// crash leaves the old or the new content.
+func WritePrivateFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	// Not every platform can sync a directory.
+	if directory, err := os.Open(filepath.Dir(path)); err == nil {
+		_ = errors.Join(directory.Sync(), directory.Close())
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"slices"
+)
+
+// ALPN names of the HTTPS API.
+const (
+	ProtocolHTTP2 = "h2"
+	ProtocolHTTP1 = "http/1.1"
+)
+
+func newTLSConfig(protocols []string) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		NextProtos:       protocols,
+		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256},
+		// A resumed session would not prove possession of the private key.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// newClientConfig replaces Go's verification, which reads the local clock and
+// matches host names, with verify.
+func newClientConfig(protocol string, verify func(tls.ConnectionState) error) *tls.Config {
+	config := newTLSConfig([]string{protocol})
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol != protocol {
+			return fmt.Errorf("server negotiated protocol %q, expected %q", state.NegotiatedProtocol, protocol)
+		}
+		return verify(state)
+	}
+	return config
+}
+
+// ClientTLS returns a configuration that accepts only a server of this cluster
+// that has expectedRole and speaks protocol.
+func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config {
+	config := newClientConfig(protocol, func(state tls.ConnectionState) error {
+		peer, err := c.verifyPeer(state)
+		if err != nil {
+			return err
+		}
+		if c.isIssuerRevoked(peer.IssuerKey) {
+			return fmt.Errorf("%w: the issuer of %q belongs to a removed controller", ErrUntrusted, peer.Name)
+		}
+		return checkRole(peer, expectedRole)
+	})
+	certificate := c.buildTLSCertificate()
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+	return config
+}
+
+// ServerTLS returns a configuration that accepts clients of this cluster with
+// any role. The caller checks the role against the negotiated protocol. Only
+// HTTP clients may omit their certificate.
+func (c *Credentials) ServerTLS(protocols ...string) *tls.Config {
+	config := newTLSConfig(protocols)
+	config.Certificates = []tls.Certificate{c.buildTLSCertificate()}
+	config.ClientAuth = tls.RequestClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		protocol := state.NegotiatedProtocol
+		if protocol == "" {
+			protocol = ProtocolHTTP1
+		}
+		if !slices.Contains(protocols, protocol) {
+			return fmt.Errorf("client offered none of the protocols %q", protocols)
+		}
+		if len(state.PeerCertificates) == 0 && (protocol == ProtocolHTTP1 || protocol == ProtocolHTTP2) {
+			return nil
+		}
+		_, err := c.verifyPeer(state)
+		return err
+	}
+	return config
+}
+
+// PinnedClientTLS returns a configuration with no client certificate that
+// accepts only a controller whose chain leads to one of pins.
+func PinnedClientTLS(protocol string, pins []Fingerprint) *tls.Config {
+	return newClientConfig(protocol, func(state tls.ConnectionState) error {
+		peer, err := ReadPeer(state)
+		if err != nil {
+			return err
+		}
+		if err := verifyChain(state.PeerCertificates, selectPinnedRoots(state.PeerCertificates, pins)); err != nil {
+			return err
+		}
+		return checkRole(peer, RoleController)
+	})
+}
+
+func (c *Credentials) buildTLSCertificate() tls.Certificate {
+	if c.TLSKey != nil {
+		return tls.Certificate{Certificate: c.Chain, PrivateKey: c.TLSKey}
+	}
+	return tls.Certificate{Certificate: c.Chain, PrivateKey: c.Key}
+}
+
+func (c *Credentials) verifyPeer(state tls.ConnectionState) (Peer, error) {
+	peer, err := ReadPeer(state)
+	if err != nil {
+		return Peer{}, err
+	}
+	if peer.ClusterID != c.ClusterID {
+		return Peer{}, fmt.Errorf("%w: peer is in cluster %q, expected %q", ErrUntrusted, peer.ClusterID, c.ClusterID)
+	}
+	return peer, verifyChain(state.PeerCertificates, c.Roots)
+}
+
+func (c *Credentials) isIssuerRevoked(issuerKey []byte) bool {
+	return slices.ContainsFunc(c.RevokedIssuers, func(revoked []byte) bool { return bytes.Equal(revoked, issuerKey) })
+}
+
+func checkRole(peer Peer, expectedRole Role) error {
+	if peer.Role != expectedRole {
+		return fmt.Errorf("peer %q has role %q, expected %q", peer.Name, peer.Role, expectedRole)
+	}
+	return nil
+}
