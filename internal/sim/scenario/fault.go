@@ -1,0 +1,155 @@
+package scenario
+
+import "time"
+
+// Action is what a fault does to its target.
+type Action string
+
+const (
+	// Kill ends a process. Its peers see resets, and its unsynced writes survive.
+	Kill Action = "kill"
+	// PowerOff ends a machine. Its peers see silence, and its unsynced writes are lost.
+	PowerOff Action = "power_off"
+	// Start starts those targets that are down.
+	Start Action = "start"
+	// Pause freezes a process.
+	Pause Action = "pause"
+	// Resume undoes Pause.
+	Resume Action = "resume"
+	// Backup copies a controller's data directory, for a later Start with DiskBackup.
+	Backup Action = "backup"
+	// Cut drops the traffic between Target and Peer.
+	Cut Action = "cut"
+	// Flap alternates between Cut and no cut, each for half of Period.
+	Flap Action = "flap"
+	// Degrade adds Loss and Delay to the traffic between Target and Peer.
+	Degrade Action = "degrade"
+	// Heal undoes Cut and Degrade. In a scenario it undoes all of them.
+	Heal Action = "heal"
+	// SlowDisk adds Delay to each sync of a controller's disk.
+	SlowDisk Action = "slow_disk"
+	// FullDisk fails each write to a controller's disk.
+	FullDisk Action = "full_disk"
+	// RepairDisk undoes SlowDisk and FullDisk.
+	RepairDisk Action = "repair_disk"
+	// StepClock adds Offset to the wall clock.
+	StepClock Action = "step_clock"
+	// Roam moves devices to the next router of their site.
+	Roam Action = "roam"
+	// Reauthenticate makes devices drop their token and log in again.
+	Reauthenticate Action = "reauthenticate"
+	// Recover runs a forced recovery with the targets as the survivors.
+	Recover Action = "recover"
+)
+
+// Disk is the state of a data directory at a Start.
+type Disk string
+
+// The states of a data directory. The zero value means DiskIntact.
+const (
+	DiskIntact Disk = "intact"
+	DiskEmpty  Disk = "empty"
+	DiskBackup Disk = "backup"
+)
+
+// Role classifies nodes.
+type Role string
+
+// The roles. AnyRouter appears only in a Target.
+const (
+	Controller Role = "controller"
+	Transit    Role = "transit"
+	Hosting    Role = "hosting"
+	Access     Role = "access"
+	Host       Role = "host"
+	AnyRouter  Role = "router"
+)
+
+// IsRouter reports whether nodes of role r are routers.
+func (r Role) IsRouter() bool { return r == Transit || r == Hosting || r == Access }
+
+// Pick orders a Target's candidates.
+type Pick string
+
+const (
+	// PickRandom is the default, and is derived from the seed.
+	PickRandom Pick = "random"
+	// PickBusiest is measured just before the fault.
+	PickBusiest Pick = "busiest"
+	// PickLeader prefers the controller that leads just before the fault.
+	PickLeader Pick = "leader"
+)
+
+// Target selects nodes or, for Roam and Reauthenticate, devices. The zero value
+// selects all. Names, Role, Regions and Group filter. Share or Count then picks
+// among the candidates that the action can affect.
+type Target struct {
+	Names   []string `yaml:"names"`
+	Role    Role     `yaml:"role"`
+	Regions []string `yaml:"regions"`
+	Group   string   `yaml:"group"`
+	Share   float64  `yaml:"share"`
+	Count   int      `yaml:"count"`
+	Pick    Pick     `yaml:"pick"`
+	// OnePerHost picks at most one of the routers that a host binds through.
+	OnePerHost bool `yaml:"one_per_host"`
+}
+
+// Fault is one timed action.
+type Fault struct {
+	At     time.Duration `yaml:"at"`
+	Action Action        `yaml:"action"`
+	Target Target        `yaml:"target"`
+	// For undoes the action, on the same nodes, after this time.
+	For time.Duration `yaml:"for"`
+	// Narration is printed when the fault happens.
+	Narration string `yaml:"narration"`
+
+	// Disk and NewAddress apply to Start, and to the start that For implies.
+	Disk       Disk `yaml:"disk"`
+	NewAddress bool `yaml:"new_address"`
+	// Peer is the other side of a network fault. Nil means all other nodes.
+	Peer *Target `yaml:"peer"`
+	// OneWay affects only what Target sends to Peer.
+	OneWay bool          `yaml:"one_way"`
+	Period time.Duration `yaml:"period"`
+	// Loss is the fraction of packets that are lost.
+	Loss   float64       `yaml:"loss"`
+	Delay  time.Duration `yaml:"delay"`
+	Offset time.Duration `yaml:"offset"`
+	// Over spreads Roam and Reauthenticate uniformly over this time.
+	Over time.Duration `yaml:"over"`
+}
+
+// RandomFaults draws faults from Choices at exponential intervals. Each lasts a
+// uniform time from MinDuration to MaxDuration, and is undone by Until.
+type RandomFaults struct {
+	From        time.Duration `yaml:"from"`
+	Until       time.Duration `yaml:"until"`
+	MeanGap     time.Duration `yaml:"mean_gap"`
+	MinDuration time.Duration `yaml:"min_duration"`
+	MaxDuration time.Duration `yaml:"max_duration"`
+	Choices     []Fault       `yaml:"choices"`
+}
+
+var inverseActions = map[Action]Action{
+	Kill: Start, PowerOff: Start, Pause: Resume, Cut: Heal, Flap: Heal, Degrade: Heal,
+	SlowDisk: RepairDisk, FullDisk: RepairDisk, StepClock: StepClock,
+}
+
+// Inverse returns the action that Fault.For schedules, if a has one.
+func (a Action) Inverse() (Action, bool) {
+	inverse, exists := inverseActions[a]
+	return inverse, exists
+}
+
+// TargetsDevices reports whether a acts on devices and not on nodes.
+func (a Action) TargetsDevices() bool { return a == Roam || a == Reauthenticate }
+
+// TargetsOnlyControllers reports whether a has no meaning for other roles.
+func (a Action) TargetsOnlyControllers() bool {
+	return a == Backup || a == SlowDisk || a == FullDisk || a == RepairDisk || a == Recover
+}
+
+// IsMeasured reports whether the target depends on a measurement during the run.
+func (t *Target) IsMeasured() bool { return t.Pick == PickBusiest || t.Pick == PickLeader }

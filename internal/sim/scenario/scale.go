@@ -1,0 +1,65 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// minRoutersPerRegion is the floor for transit and for hosting routers.
+	minRoutersPerRegion = 4
+	maxScale            = 100
+)
+
+// Scale returns a copy of s with populations and rates multiplied by factor.
+// Times, controllers and revocations are unchanged, and no count falls to 0.
+func (s *Scenario) Scale(factor float64) (*Scenario, error) {
+	if !(factor > 0 && factor <= maxScale) {
+		return nil, fmt.Errorf("scale=%v must be greater than 0 and at most %d", factor, maxScale)
+	}
+	// scaleCount never raises a count above the scenario's own value for the sake of floor.
+	scaleCount := func(count *int, floor int) {
+		*count = max(int(math.Round(float64(*count)*factor)), min(floor, *count))
+	}
+	scaled := *s
+	regionCount := len(s.Topology.Regions)
+
+	routers := &scaled.Topology.Routers
+	scaleCount(&routers.Access, regionCount*s.Topology.RoutersPerSite)
+	scaleCount(&routers.Hosting, regionCount*minRoutersPerRegion)
+	scaleCount(&routers.Transit, regionCount*max(minRoutersPerRegion, s.Topology.Uplinks))
+
+	population := &scaled.Population
+	scaleCount(&population.Identities, routers.Access*len(population.Groups))
+	scaleCount(&population.Hosts, routers.Hosting)
+	scaleCount(&population.Policies.Count, 2)
+	scaleCount(&population.Policies.CommonServices, 1)
+	population.Services = slices.Clone(population.Services)
+	for index := range population.Services {
+		scaleCount(&population.Services[index].Count, 3)
+	}
+
+	traffic := &scaled.Traffic
+	scaleCount(&traffic.Probes.Count, 1)
+	scaleCount(&traffic.Readers.Count, 1)
+	traffic.Connects = slices.Clone(traffic.Connects)
+	for index := range traffic.Connects {
+		stream := &traffic.Connects[index]
+		stream.Rate *= factor
+		scaleCount(&stream.InitialCircuits, 1)
+		stream.Ramp = slices.Clone(stream.Ramp)
+		for pointIndex := range stream.Ramp {
+			stream.Ramp[pointIndex].Rate *= factor
+		}
+	}
+	admin := &traffic.Admin
+	admin.WriteRate *= factor
+	admin.ReadRate *= factor
+	admin.LinearizableReadRate *= factor
+	admin.Bursts = slices.Clone(admin.Bursts)
+	for index := range admin.Bursts {
+		scaleCount(&admin.Bursts[index].Writes, 1)
+	}
+	return &scaled, nil
+}

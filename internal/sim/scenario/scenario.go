@@ -1,0 +1,199 @@
+// Package scenario parses, validates and scales the simulator's scenario files.
+// docs/simulator.md is the reference for the language.
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/goccy/go-yaml"
+)
+
+// FormatVersion is the only supported value of Scenario.Version.
+const FormatVersion = 1
+
+// Scenario describes a network, its load and its faults. Every time offset
+// counts from the end of set-up.
+type Scenario struct {
+	Version      int           `yaml:"version"`
+	Name         string        `yaml:"name"`
+	Description  string        `yaml:"description"`
+	Duration     time.Duration `yaml:"duration"`
+	Limits       Limits        `yaml:"limits"`
+	Topology     Topology      `yaml:"topology"`
+	Population   Population    `yaml:"population"`
+	Traffic      Traffic       `yaml:"traffic"`
+	Faults       []Fault       `yaml:"faults"`
+	RandomFaults *RandomFaults `yaml:"random_faults"`
+	Windows      []Window      `yaml:"windows"`
+	// Require names the checks that must run for the run to succeed.
+	Require []string `yaml:"require"`
+}
+
+// Limits are the cluster's two security limits.
+type Limits struct {
+	SessionTTL   time.Duration `yaml:"session_ttl"`
+	MaxIsolation time.Duration `yaml:"max_isolation"`
+}
+
+// Topology describes regions and routers.
+type Topology struct {
+	Regions []Region `yaml:"regions"`
+	// LocalRoundTrip applies between two nodes of one region.
+	LocalRoundTrip time.Duration `yaml:"local_round_trip"`
+	RoundTrips     []RoundTrip   `yaml:"round_trips"`
+	// LeaderRegion holds the leader at offset 0. Empty means any region.
+	LeaderRegion   string       `yaml:"leader_region"`
+	Routers        RouterCounts `yaml:"routers"`
+	RoutersPerSite int          `yaml:"routers_per_site"`
+	// Uplinks is the number of transit routers that each other router links to.
+	Uplinks int `yaml:"uplinks"`
+}
+
+// Region is a failure domain.
+type Region struct {
+	Name        string `yaml:"name"`
+	Controllers int    `yaml:"controllers"`
+	// SiteShare is the region's fraction of sites and access routers.
+	SiteShare float64 `yaml:"site_share"`
+}
+
+// RoundTrip is the round-trip time between two regions.
+type RoundTrip struct {
+	Between [2]string     `yaml:"between"`
+	Time    time.Duration `yaml:"time"`
+}
+
+// RouterCounts are totals. Hosting and transit routers are spread evenly over the regions.
+type RouterCounts struct {
+	Access  int `yaml:"access"`
+	Hosting int `yaml:"hosting"`
+	Transit int `yaml:"transit"`
+}
+
+// Population describes devices, hosts, services and policies.
+type Population struct {
+	// Identities counts devices. Hosts have identities of their own.
+	Identities int `yaml:"identities"`
+	// SiteSkew is the Zipf exponent of the sites' sizes, and so of their traffic.
+	SiteSkew float64        `yaml:"site_skew"`
+	Groups   []Group        `yaml:"groups"`
+	Hosts    int            `yaml:"hosts"`
+	Services []ServiceClass `yaml:"services"`
+	Policies PolicyShape    `yaml:"policies"`
+}
+
+// Group is a named fraction of every site's devices.
+type Group struct {
+	Name  string  `yaml:"name"`
+	Share float64 `yaml:"share"`
+}
+
+// ServiceClass is a set of alike services. Earlier classes are more popular.
+type ServiceClass struct {
+	Name  string `yaml:"name"`
+	Count int    `yaml:"count"`
+	// A service has HostsPerService times RoutersPerHost terminators.
+	HostsPerService int `yaml:"hosts_per_service"`
+	RoutersPerHost  int `yaml:"routers_per_host"`
+	// Regions restricts the hosts' placement. Empty means all regions.
+	Regions []string `yaml:"regions"`
+}
+
+// PolicyShape grants the CommonServices most popular services to every device,
+// and divides the others among teams, with one dial policy for each team.
+type PolicyShape struct {
+	Count          int `yaml:"count"`
+	CommonServices int `yaml:"common_services"`
+}
+
+// Window is a named measurement interval, From inclusive and Until exclusive.
+type Window struct {
+	Name  string        `yaml:"name"`
+	From  time.Duration `yaml:"from"`
+	Until time.Duration `yaml:"until"`
+}
+
+// Load reads and validates the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse decodes and validates a scenario. Unknown fields are errors.
+func Parse(content []byte) (*Scenario, error) {
+	scenario := &Scenario{}
+	if err := yaml.UnmarshalWithOptions(content, scenario, yaml.Strict()); err != nil {
+		return nil, err
+	}
+	scenario.applyDefaults()
+	if err := scenario.validate(); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+func (s *Scenario) applyDefaults() {
+	setDefault(&s.Limits.SessionTTL, maxLimit)
+	setDefault(&s.Limits.MaxIsolation, maxLimit)
+	setDefault(&s.Topology.RoutersPerSite, 1)
+	setDefault(&s.Topology.Uplinks, 3)
+	setDefault(&s.Population.Hosts, s.Topology.Routers.Hosting)
+	setDefault(&s.Population.Policies.Count, 1)
+	if len(s.Population.Groups) == 0 {
+		s.Population.Groups = []Group{{Name: "devices", Share: 1}}
+	}
+	for index := range s.Population.Services {
+		setDefault(&s.Population.Services[index].HostsPerService, 1)
+		setDefault(&s.Population.Services[index].RoutersPerHost, 2)
+	}
+	s.Traffic.applyDefaults(s.Population.Groups[0].Name)
+}
+
+// FindRegion returns the index of the named region, or -1.
+func (t *Topology) FindRegion(name string) int {
+	for index, region := range t.Regions {
+		if region.Name == name {
+			return index
+		}
+	}
+	return -1
+}
+
+// FindRoundTrip returns the round-trip time between two regions, by name.
+func (t *Topology) FindRoundTrip(first, second string) (time.Duration, bool) {
+	if first == second {
+		return t.LocalRoundTrip, true
+	}
+	for _, roundTrip := range t.RoundTrips {
+		if roundTrip.Between == [2]string{first, second} || roundTrip.Between == [2]string{second, first} {
+			return roundTrip.Time, true
+		}
+	}
+	return 0, false
+}
+
+// FindGroup returns the index of the named group, or -1.
+func (p *Population) FindGroup(name string) int {
+	for index, group := range p.Groups {
+		if group.Name == name {
+			return index
+		}
+	}
+	return -1
+}
