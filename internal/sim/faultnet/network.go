@@ -1,0 +1,196 @@
+package faultnet
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+)
+
+// Network is the wire.Network of one start of one node.
+type Network struct {
+	fabric    *Fabric
+	id        NodeID
+	seedCount atomic.Uint64
+
+	// mutex precedes Fabric.mutex.
+	mutex  sync.Mutex
+	killed bool
+	// conns is the head of a list that is linked through the connections.
+	conns     *conn
+	listeners []*listener
+}
+
+// NewNetwork returns a Network for node. A restarted node needs a new one.
+func (f *Fabric) NewNetwork(node NodeID) *Network { return &Network{fabric: f, id: node} }
+
+// Kill resets the node's connections, closes its listeners and fails its later
+// calls. During a Silence of the node, its peers notice nothing.
+func (n *Network) Kill() {
+	n.mutex.Lock()
+	n.killed = true
+	listeners := n.listeners
+	var conns []*conn
+	for conn := n.conns; conn != nil; conn = conn.next {
+		conns = append(conns, conn)
+	}
+	n.mutex.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+	for _, conn := range conns {
+		_ = conn.socket.SetLinger(0)
+		_ = conn.Close()
+	}
+}
+
+func (n *Network) newRandom() rand.PCG {
+	return *rand.NewPCG(n.fabric.options.Seed, uint64(n.id)<<32|n.seedCount.Add(1))
+}
+
+// Dial takes one round trip, and repeats its SYN while either direction is blocked.
+func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
+	fabric := n.fabric
+	peer, ok := fabric.options.Resolve(address)
+	if !ok {
+		return nil, fmt.Errorf("dial %s: no simulated node has this address", address)
+	}
+	random := n.newRandom()
+	for {
+		current := fabric.getPhase(fabric.now())
+		outbound, inbound := fabric.getPath(current, n.id, peer), fabric.getPath(current, peer, n.id)
+		_, paused := current.getPauseEnd(n.id)
+		if !outbound.blocked && !inbound.blocked && !paused {
+			roundTrip := outbound.drawDelay(0, initialConnectTimeout, &random) + inbound.drawDelay(0, initialConnectTimeout, &random)
+			if err := sleepContext(ctx, roundTrip); err != nil {
+				return nil, fmt.Errorf("dial %s: %w", address, err)
+			}
+			conn, err := n.dialSocket(ctx, address, peer)
+			// The peer's process may be gone before this process's clock reaches its Silence.
+			now, skew := fabric.now(), fabric.options.Skew
+			if err == nil || fabric.getPhase(now).findSilence(peer, now, now+skew) == nil {
+				return conn, err
+			}
+		}
+		if err := sleepContext(ctx, initialConnectTimeout); err != nil {
+			return nil, fmt.Errorf("dial %s: %w", address, err)
+		}
+	}
+}
+
+func (n *Network) dialSocket(ctx context.Context, address string, peer NodeID) (net.Conn, error) {
+	if n.isKilled() {
+		return nil, net.ErrClosed
+	}
+	socket, err := wire.TCP{}.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	preamble := binary.BigEndian.AppendUint32([]byte(preambleMagic), uint32(n.id))
+	if _, err := socket.Write(preamble); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return n.adoptSocket(socket.(*net.TCPConn), int64(peer))
+}
+
+func (n *Network) isKilled() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.killed
+}
+
+func (n *Network) adoptSocket(socket *net.TCPConn, peer int64) (net.Conn, error) {
+	result := newConn(n, socket, peer)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.killed {
+		_ = n.fabric.closeSocket(n.id, socket)
+		return nil, net.ErrClosed
+	}
+	if result.next = n.conns; result.next != nil {
+		result.next.previous = result
+	}
+	n.conns = result
+	return result, nil
+}
+
+func (n *Network) removeConn(removed *conn) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if removed.previous != nil {
+		removed.previous.next = removed.next
+	} else {
+		n.conns = removed.next
+	}
+	if removed.next != nil {
+		removed.next.previous = removed.previous
+	}
+	removed.previous, removed.next = nil, nil
+}
+
+// Listen listens on a real address.
+func (n *Network) Listen(address string) (net.Listener, error) {
+	// The node's previous start may still hold the address.
+	n.fabric.releaseSockets(n.fabric.now())
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.killed {
+		return nil, net.ErrClosed
+	}
+	socket, err := wire.TCP{}.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	result := &listener{network: n, socket: socket.(*net.TCPListener)}
+	n.listeners = append(n.listeners, result)
+	return result, nil
+}
+
+type listener struct {
+	network *Network
+	socket  *net.TCPListener
+	closed  atomic.Bool
+}
+
+func (l *listener) Addr() net.Addr { return l.socket.Addr() }
+
+func (l *listener) Accept() (net.Conn, error) {
+	socket, err := l.socket.AcceptTCP()
+	if err == nil {
+		return l.network.adoptSocket(socket, unknownPeer)
+	}
+	if l.closed.Load() {
+		return nil, net.ErrClosed
+	}
+	return nil, err
+}
+
+func (l *listener) Close() error {
+	if l.closed.Swap(true) {
+		return net.ErrClosed
+	}
+	// The deadline ends a pending Accept even if the socket stays open.
+	_ = l.socket.SetDeadline(expiredDeadline)
+	return l.network.fabric.closeSocket(l.network.id, l.socket)
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return nil
+	}
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,163 @@
+package faultnet
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+)
+
+// driftDivisor lets the clock offset estimate follow a drift of 200 ppm.
+const driftDivisor = 5000
+
+var errPreamble = errors.New("peer did not send the faultnet preamble")
+
+// reader is the receiving half of a conn, guarded by its readMutex.
+type reader struct {
+	view   view
+	random rand.PCG
+	// buffered came from the socket and has not been parsed or delivered.
+	buffered []byte
+	// socketError follows buffered, and is delayed like data.
+	socketError error
+	// remaining counts the current frame's undelivered bytes, which arrive at due.
+	remaining         int
+	due               time.Duration
+	retransmitTimeout time.Duration
+	// clockOffset is the least observed arrival time minus stamp. It converts
+	// stamps to this process's clock without assuming that the clocks agree.
+	clockOffset, lastArrival time.Duration
+}
+
+func (c *conn) Read(buffer []byte) (int, error) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	r := &c.reader
+	if err := c.checkUsable(c.network.fabric.now(), &c.readDeadline); err != nil || len(buffer) == 0 {
+		return 0, err
+	}
+	// input may alias buffer, and then always lies beyond the delivered bytes.
+	input, aliased := r.buffered, false
+	defer func() {
+		r.buffered = input
+		if aliased || len(input) == 0 {
+			r.buffered = append([]byte(nil), input...)
+		}
+	}()
+	for {
+		switch {
+		case r.remaining > 0 && len(input) > 0:
+			if err := c.waitForArrival(); err != nil {
+				return 0, err
+			}
+			count := copy(buffer, input[:min(len(input), r.remaining)])
+			input, r.remaining = input[count:], r.remaining-count
+			return count, nil
+		case r.remaining == 0 && len(input) >= headerSize:
+			if err := c.parseHeader(input); err != nil {
+				return 0, err
+			}
+			input = input[headerSize:]
+		case r.socketError != nil:
+			if silence := c.findImminentSilence(); silence != nil {
+				return 0, c.waitForReset(silence)
+			}
+			if err := c.waitForArrival(); err != nil {
+				return 0, err
+			}
+			return 0, r.socketError
+		default:
+			target := buffer
+			if len(target) <= headerSize {
+				target = make([]byte, 2*headerSize)
+			}
+			partial := copy(target, input)
+			count, err := c.readSocket(target[partial:])
+			input, aliased = target[:partial+count], true
+			if err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+// readSocket returns the errors that are local, and stores those that came from the peer.
+func (c *conn) readSocket(buffer []byte) (int, error) {
+	count, err := c.socket.Read(buffer)
+	switch r := &c.reader; {
+	case err == nil:
+	case c.closed.Load():
+		return count, net.ErrClosed
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return count, err
+	default:
+		now := c.network.fabric.now()
+		c.refreshView(&r.view, now)
+		r.socketError, r.due = err, max(r.due, now+r.view.inbound.delay)
+	}
+	return count, nil
+}
+
+func (c *conn) parseHeader(header []byte) error {
+	if c.peer.Load() == unknownPeer {
+		if string(header[:len(preambleMagic)]) != preambleMagic {
+			return errPreamble
+		}
+		c.peer.Store(int64(binary.BigEndian.Uint32(header[len(preambleMagic):])))
+		return nil
+	}
+	r, now := &c.reader, c.network.fabric.now()
+	r.remaining = int(binary.BigEndian.Uint32(header))
+	stamp := time.Duration(binary.BigEndian.Uint64(header[4:]))
+	r.clockOffset = min(r.clockOffset+(now-r.lastArrival)/driftDivisor, now-stamp)
+	r.lastArrival = now
+	c.refreshView(&r.view, now)
+	r.due = stamp + r.clockOffset + r.view.inbound.drawDelay(r.remaining, minRetransmitTimeout, &r.random)
+	return nil
+}
+
+// waitForArrival returns nil once the current frame has crossed the path.
+func (c *conn) waitForArrival() error {
+	r := &c.reader
+	for {
+		now := c.network.fabric.now()
+		c.refreshView(&r.view, now)
+		switch {
+		case r.view.silence != nil:
+			return c.waitForReset(r.view.silence)
+		case now < r.due:
+		case r.view.paused:
+			r.due = min(r.view.phase.until, now+maxRetransmitTimeout)
+		case r.view.inbound.blocked:
+			r.retransmitTimeout = min(max(2*r.retransmitTimeout, minRetransmitTimeout), maxRetransmitTimeout)
+			r.due = now + r.retransmitTimeout
+		default:
+			r.retransmitTimeout = 0
+			return nil
+		}
+		if err := c.sleepUntil(r.due, &c.readDeadline); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForReset blocks until the dead node is back and has a packet to reject.
+func (c *conn) waitForReset(silence *Fault) error {
+	for {
+		until := silence.End
+		if c.network.fabric.now() >= silence.End {
+			if time.Duration(c.lastWrite.Load()) >= silence.Start {
+				return syscall.ECONNRESET
+			}
+			until = history.Forever
+		}
+		if err := c.sleepUntil(until, &c.readDeadline); err != nil {
+			return err
+		}
+	}
+}
