@@ -1,0 +1,290 @@
+package ownership
+
+import (
+	"math"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/route"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// never is later than every deadline.
+const never = clock.Instant(math.MaxInt64)
+
+// ReplyHandler receives a controller's reply, or nil if the request was lost.
+type ReplyHandler func(now clock.Instant, reply *wirev1.ControllerMessage)
+
+// IngressOutput performs the I/O of an Ingress.
+type IngressOutput interface {
+	// SendFrame may drop the frame. It returns false if the first link is down.
+	SendFrame(path route.Path, frame Frame) bool
+	// SendControl sends message to controller. If handle is not nil, message is
+	// a request, and handle is called exactly once, later, like a method of the table.
+	SendControl(controller ids.Controller, message *wirev1.RouterMessage, handle ReplyHandler)
+	// WakeAt asks for a call of Ingress.Wake, and replaces the previous request.
+	WakeAt(deadline clock.Instant)
+}
+
+type circuitState uint8
+
+const (
+	stateDialing circuitState = iota
+	stateOpening
+	stateEstablished
+	stateClosed
+)
+
+// ingressCircuit is the authoritative record of a circuit.
+// Invariants: epoch and (frameEpoch, version) never decrease, and each epoch
+// has one owner.
+type ingressCircuit struct {
+	sequence uint64
+	device   *Device
+	channel  uint64
+	state    circuitState
+	// dial is nil once the circuit is established.
+	dial              *dialState
+	access            access
+	egressIncarnation ids.Incarnation
+
+	owner *owner
+	epoch ids.Epoch
+	// queued says that the circuit is in its owner's delegation queue, and
+	// takenOver that the owner has not confirmed the takeover yet.
+	queued, takenOver bool
+
+	ticket ticket
+	// path is one of ticket.paths.
+	path       *pathState
+	frameEpoch ids.Epoch
+	version    uint32
+	// acknowledged says that the egress confirmed version.
+	acknowledged         bool
+	announcedAt, retryAt clock.Instant
+	// repair is nil while the circuit has a working path and a backup.
+	repair *repairState
+}
+
+// Ingress is the table of the circuits that start at this router.
+type Ingress struct {
+	self        ids.Router
+	incarnation ids.Incarnation
+	output      IngressOutput
+	observer    Observer
+
+	lastSequence uint64
+	lastEpoch    ids.Epoch
+	lastNonce    uint64
+	circuits     map[uint64]*ingressCircuit
+	// urgent holds the circuits that wait for an acknowledgment or a path.
+	urgent map[uint64]*ingressCircuit
+	// unprotected holds the circuits that may lack a backup path.
+	unprotected map[uint64]*ingressCircuit
+	// sessionLimits holds the circuits that end with their device's session.
+	sessionLimits map[uint64]clock.Instant
+
+	paths map[route.Path]*pathState
+	// probing holds the paths with an unanswered probe.
+	probing   []*pathState
+	downLinks []downLink
+	// pathsChanged says that a path broke since the last scan of all circuits.
+	pathsChanged bool
+	owners       map[ids.Controller]*owner
+
+	wakeAt, backupAt, checkAt clock.Instant
+}
+
+// NewIngress returns an empty table. observer may be nil.
+func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutput, observer Observer) *Ingress {
+	if observer == nil {
+		observer = func(Event) {}
+	}
+	return &Ingress{
+		self: self, incarnation: incarnation, output: output, observer: observer,
+		circuits:      map[uint64]*ingressCircuit{},
+		urgent:        map[uint64]*ingressCircuit{},
+		unprotected:   map[uint64]*ingressCircuit{},
+		sessionLimits: map[uint64]clock.Instant{},
+		paths:         map[route.Path]*pathState{},
+		owners:        map[ids.Controller]*owner{},
+		wakeAt:        never,
+	}
+}
+
+// Tick performs periodic work, and is due about every 100 ms. controllers lists
+// the responsive controllers, most preferred first.
+func (t *Ingress) Tick(now clock.Instant, controllers []ControllerState) {
+	t.superviseOwners(now, controllers)
+	if now >= t.backupAt {
+		t.backupAt = now.Add(backupInterval)
+		t.requestBackups(now)
+		t.expireSessions(now)
+	}
+	if t.checkAt == 0 {
+		// The incarnation is random, so routers that start together do not check together.
+		t.checkAt = now.Add(time.Duration(uint64(t.incarnation) % uint64(checkInterval)))
+	}
+	if now >= t.checkAt {
+		t.checkAt = now.Add(checkInterval)
+		t.checkEgresses(now)
+	}
+}
+
+// SendSegment forwards a segment from the device.
+func (t *Ingress) SendSegment(now clock.Instant, device *Device, channel uint64, segment []byte) {
+	circuit := device.dialed[channel]
+	switch {
+	case circuit == nil:
+	case circuit.state == stateDialing:
+		circuit.dial.droppedSegment = true
+	default:
+		t.sendFrame(now, circuit.path, t.newFrame(circuit, KindData, segment))
+	}
+}
+
+// CloseChannel closes a circuit at the device's request.
+func (t *Ingress) CloseChannel(now clock.Instant, device *Device, channel uint64, reason *apiv1.Error) {
+	if circuit := device.dialed[channel]; circuit != nil {
+		t.closeEgress(now, circuit, reason)
+		t.removeCircuit(circuit)
+	}
+}
+
+// DetachDevice closes the circuits of a device that disconnected. Their streams can resume.
+func (t *Ingress) DetachDevice(now clock.Instant, device *Device) {
+	for channel := range iterateSorted(device.dialed) {
+		t.CloseChannel(now, device, channel, newLostReason("the client disconnected from its router"))
+	}
+}
+
+// ExtendSession records that the device holds a session until expiry.
+func (t *Ingress) ExtendSession(device *Device, expiry clock.Instant) {
+	device.sessionExpiry = max(device.sessionExpiry, expiry)
+}
+
+// HandleFrame processes a frame of a return kind that arrived over arrival.
+func (t *Ingress) HandleFrame(now clock.Instant, arrival route.Path, frame Frame) {
+	if frame.Incarnation != t.incarnation {
+		return
+	}
+	path := t.paths[arrival.Reverse()]
+	if path == nil {
+		return
+	}
+	switch frame.Kind {
+	case KindProbeAck:
+		t.handleProbeAck(now, path, frame.Sequence)
+	case KindMismatch:
+		t.sendInventory(now, path)
+	case KindMissing:
+		t.closeMissing(path, parseSequences(frame.Payload))
+	default:
+		if circuit := t.circuits[frame.Sequence]; circuit != nil && circuit.ticket.lists(path) {
+			t.handleCircuitFrame(now, circuit, frame)
+		}
+	}
+}
+
+func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit, frame Frame) {
+	switch frame.Kind {
+	case KindAck, KindReturnData:
+		circuit.state, circuit.dial = stateEstablished, nil
+		if !circuit.acknowledged && frame.Version == circuit.version {
+			circuit.acknowledged = true
+			t.repairCircuit(now, circuit)
+		}
+		if frame.Kind == KindReturnData {
+			circuit.device.Endpoint.SendSegment(circuit.channel, frame.Payload)
+		}
+	case KindReturnClose:
+		t.failCircuit(circuit, decodeReason(frame.Payload))
+	case KindReset:
+		// Data of an earlier version can overtake a repeated open.
+		if circuit.state == stateEstablished && frame.Version == circuit.version {
+			t.failCircuit(circuit, newLostReason("the egress does not know the circuit"))
+		}
+	}
+}
+
+// CountByOwner returns the number of routed circuits of each owner.
+func (t *Ingress) CountByOwner() map[ids.Controller]int {
+	counts := map[ids.Controller]int{}
+	for id, owner := range t.owners {
+		if owner.circuitCount > 0 {
+			counts[id] = owner.circuitCount
+		}
+	}
+	return counts
+}
+
+// Len returns the number of circuits, including those that are being dialed.
+func (t *Ingress) Len() int { return len(t.circuits) }
+
+func (t *Ingress) newFrame(circuit *ingressCircuit, kind Kind, payload []byte) Frame {
+	return Frame{
+		Kind: kind, Incarnation: t.incarnation, Sequence: circuit.sequence,
+		Epoch: circuit.frameEpoch, Version: circuit.version, Payload: payload,
+	}
+}
+
+func (t *Ingress) sendFrame(now clock.Instant, path *pathState, frame Frame) {
+	if !t.output.SendFrame(path.route, frame) && !path.broken {
+		t.HandleLinkDown(now, route.Link{From: t.self, To: path.route.At(1)})
+	}
+}
+
+// closeEgress sends a close frame. If that is lost, reconciliation removes the circuit.
+func (t *Ingress) closeEgress(now clock.Instant, circuit *ingressCircuit, reason *apiv1.Error) {
+	if circuit.state == stateDialing {
+		return
+	}
+	path, frame := circuit.path, t.newFrame(circuit, KindClose, encodeReason(reason))
+	if backup := circuit.ticket.findBackup(path); path.broken && backup != nil {
+		path = backup
+	}
+	if path != circuit.path || !circuit.acknowledged {
+		frame.Epoch, frame.Version, frame.Ticket = circuit.ticket.epoch, circuit.version+1, circuit.ticket.sealed
+	}
+	t.sendFrame(now, path, frame)
+}
+
+// failCircuit removes the circuit and tells the device why.
+func (t *Ingress) failCircuit(circuit *ingressCircuit, reason *apiv1.Error) {
+	circuit.device.SendClose(circuit.channel, reason)
+	t.removeCircuit(circuit)
+}
+
+// abortCircuit closes the circuit at both ends.
+func (t *Ingress) abortCircuit(now clock.Instant, circuit *ingressCircuit, reason *apiv1.Error) {
+	t.closeEgress(now, circuit, reason)
+	t.failCircuit(circuit, reason)
+}
+
+func (t *Ingress) removeCircuit(circuit *ingressCircuit) {
+	if circuit.state == stateDialing {
+		t.finishDial(circuit, 0)
+	} else {
+		circuit.owner.circuitCount--
+		circuit.owner.release(circuit.sequence, circuit.epoch)
+		t.cancelReroute(circuit)
+		t.releaseTicket(circuit.ticket)
+		t.observe(EventClosed, circuit, circuit.owner.id, circuit.epoch)
+	}
+	circuit.state = stateClosed
+	delete(circuit.device.dialed, circuit.channel)
+	delete(t.circuits, circuit.sequence)
+	delete(t.urgent, circuit.sequence)
+	delete(t.unprotected, circuit.sequence)
+	delete(t.sessionLimits, circuit.sequence)
+}
+
+func (t *Ingress) observe(kind EventKind, circuit *ingressCircuit, controller ids.Controller, epoch ids.Epoch) {
+	t.observer(Event{
+		Kind:       kind,
+		Circuit:    ids.Circuit{Ingress: t.self, Incarnation: t.incarnation, Sequence: circuit.sequence},
+		Controller: controller, Epoch: epoch, Path: circuit.path.route,
+	})
+}

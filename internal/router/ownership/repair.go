@@ -1,0 +1,192 @@
+package ownership
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+const (
+	// openTimeout is well inside a ticket's opening deadline.
+	openTimeout = 3 * time.Second
+	// switchTimeout ends a circuit whose egress answers probes but not a switch,
+	// as it does for the ticket of a removed controller.
+	switchTimeout = 5 * time.Second
+	// outageTimeout is how long a circuit stays in the table with no working path.
+	outageTimeout = 30 * time.Second
+	// minHedgeDelay is added to the expected time of an acknowledgment.
+	minHedgeDelay = 40 * time.Millisecond
+	// wakeGranularity lets nearby deadlines share one Wake.
+	wakeGranularity = 5 * time.Millisecond
+)
+
+// repairState exists while a circuit lacks a working path or a backup.
+type repairState struct {
+	// outageStart is 0 while the circuit has a working path.
+	outageStart clock.Instant
+	// request is the reroute that the owner has not answered yet.
+	request     *rerouteRequest
+	requestedAt clock.Instant
+	// topologyVersion is the owner's when it was last asked for a backup.
+	topologyVersion uint64
+	// offer is a reroute that waits for the answer to a probe above offerNonce.
+	offer      ticket
+	offerNonce uint64
+}
+
+// Wake handles due retries and broken paths.
+func (t *Ingress) Wake(now clock.Instant) {
+	t.wakeAt = never
+	t.superviseProbes(now)
+	if t.pathsChanged {
+		t.pathsChanged = false
+		for sequence, circuit := range t.circuits {
+			if circuit.state != stateDialing && (circuit.path.broken || needsBackup(circuit)) {
+				t.urgent[sequence] = circuit
+			}
+		}
+	}
+	for _, circuit := range iterateSorted(t.urgent) {
+		t.repairCircuit(now, circuit)
+	}
+	t.flushReroutes(now)
+}
+
+func (t *Ingress) scheduleWake(deadline clock.Instant) {
+	if deadline.Add(wakeGranularity) < t.wakeAt {
+		t.wakeAt = deadline
+		t.output.WakeAt(deadline)
+	}
+}
+
+// repairCircuit takes the next step toward an acknowledged, working path. It is
+// level-triggered, so it may be called at any time after the dial.
+func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
+	if circuit.state == stateOpening {
+		t.repairOpening(now, circuit)
+	} else {
+		t.repairEstablished(now, circuit)
+	}
+	switch {
+	case circuit.state == stateClosed:
+	case isInOutage(circuit):
+		t.urgent[circuit.sequence] = circuit
+		t.scheduleWake(now.Add(probeInterval))
+	case !circuit.acknowledged:
+		t.urgent[circuit.sequence] = circuit
+		t.scheduleWake(max(circuit.retryAt, now.Add(wakeGranularity)))
+	default:
+		delete(t.urgent, circuit.sequence)
+		if needsBackup(circuit) {
+			t.unprotected[circuit.sequence] = circuit
+		}
+	}
+}
+
+func isInOutage(circuit *ingressCircuit) bool {
+	return circuit.repair != nil && circuit.repair.outageStart != 0
+}
+
+// needsBackup is false for a path with no transit router, which has no
+// node-disjoint alternative.
+func needsBackup(circuit *ingressCircuit) bool {
+	return circuit.path.route.Len() > 2 && circuit.ticket.findBackup(circuit.path) == nil
+}
+
+// repairOpening repeats an unacknowledged open, on the other path if there is
+// one. With no path left, a new dial is as quick as a reroute.
+func (t *Ingress) repairOpening(now clock.Instant, circuit *ingressCircuit) {
+	if !circuit.path.broken && now < circuit.retryAt {
+		return
+	}
+	backup := circuit.ticket.findBackup(circuit.path)
+	switch {
+	case now.Sub(circuit.dial.openedAt) >= openTimeout || circuit.path.broken && backup == nil:
+		t.abortCircuit(now, circuit, newLostReason("the egress did not answer the opening frame"))
+	case backup != nil:
+		t.switchPath(now, circuit, backup)
+	default:
+		t.announcePath(now, circuit)
+	}
+}
+
+func (t *Ingress) repairEstablished(now clock.Instant, circuit *ingressCircuit) {
+	backup := circuit.ticket.findBackup(circuit.path)
+	switch {
+	case !circuit.path.broken && isInOutage(circuit):
+		t.switchPath(now, circuit, circuit.path)
+	case !circuit.path.broken && (circuit.acknowledged || now < circuit.retryAt):
+	case !circuit.path.broken && now.Sub(circuit.announcedAt) >= switchTimeout:
+		t.abortCircuit(now, circuit, newLostReason("the egress did not accept the ticket"))
+	case !circuit.path.broken:
+		t.probePath(now, circuit.path)
+		t.sendAnnouncement(now, circuit)
+	case backup != nil:
+		t.switchPath(now, circuit, backup)
+	default:
+		t.handleOutage(now, circuit)
+	}
+}
+
+// handleOutage looks for a path for a circuit that has none: an old path may
+// answer a probe again, or the owner may know a new one.
+func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
+	if !isInOutage(circuit) {
+		t.cancelReroute(circuit)
+		circuit.repair = &repairState{outageStart: now}
+	}
+	repair := circuit.repair
+	if now.Sub(repair.outageStart) >= outageTimeout {
+		t.abortCircuit(now, circuit, newLostReason("no path to the egress"))
+		return
+	}
+	for _, path := range repair.offer.paths {
+		if !path.broken && path.acknowledgedNonce > repair.offerNonce {
+			t.releaseTicket(circuit.ticket)
+			circuit.ticket, repair.offer = repair.offer, ticket{}
+			t.observe(EventCommandObeyed, circuit, circuit.owner.id, circuit.ticket.epoch)
+			t.switchPath(now, circuit, path)
+			return
+		}
+		t.probePath(now, path)
+	}
+	for _, path := range circuit.ticket.paths {
+		t.probePath(now, path)
+	}
+	offerWorks := repair.offer.findBackup(nil) != nil
+	if repair.request == nil && !offerWorks && (repair.requestedAt == 0 || now.Sub(repair.requestedAt) >= rerouteInterval) {
+		t.queueReroute(now, circuit, false)
+	}
+}
+
+// switchPath moves the circuit to path, which its ticket lists.
+func (t *Ingress) switchPath(now clock.Instant, circuit *ingressCircuit, path *pathState) {
+	t.cancelReroute(circuit)
+	circuit.path = path
+	t.observe(EventPathSwitched, circuit, circuit.owner.id, circuit.epoch)
+	t.queueDelegation(circuit)
+	t.announcePath(now, circuit)
+	circuit.device.sendPathChanged(circuit.channel)
+}
+
+// announcePath starts a new path version and sends it to the egress.
+func (t *Ingress) announcePath(now clock.Instant, circuit *ingressCircuit) {
+	circuit.frameEpoch, circuit.acknowledged = circuit.ticket.epoch, false
+	circuit.version++
+	circuit.announcedAt = now
+	t.sendAnnouncement(now, circuit)
+}
+
+func (t *Ingress) sendAnnouncement(now clock.Instant, circuit *ingressCircuit) {
+	delay := circuit.path.roundTrip*3/2 + minHedgeDelay
+	frame := t.newFrame(circuit, KindSwitch, nil)
+	if circuit.state == stateOpening {
+		frame.Kind, frame.Payload = KindOpen, circuit.dial.request.Segment
+		delay = max(delay, now.Sub(circuit.dial.openedAt)/2)
+	} else {
+		delay += probeInterval
+	}
+	frame.Ticket = circuit.ticket.sealed
+	circuit.retryAt = now.Add(delay)
+	t.sendFrame(now, circuit.path, frame)
+}
