@@ -24,7 +24,7 @@ const (
 	Flap Action = "flap"
 	// Degrade adds Loss and Delay to the traffic between Target and Peer.
 	Degrade Action = "degrade"
-	// Heal undoes Cut and Degrade. In a scenario it undoes all of them.
+	// Heal undoes Cut, Flap and Degrade.
 	Heal Action = "heal"
 	// SlowDisk adds Delay to each sync of a controller's disk.
 	SlowDisk Action = "slow_disk"
@@ -142,6 +142,12 @@ func (a Action) Inverse() (Action, bool) {
 	inverse, exists := inverseActions[a]
 	return inverse, exists
 }
+
+// IsUndo reports whether a only ends earlier faults.
+func (a Action) IsUndo() bool { return a == Start || a == Resume || a == Heal || a == RepairDisk }
+
+// IsNetworkFault reports whether a acts on the traffic between Target and Peer.
+func (a Action) IsNetworkFault() bool { return a == Cut || a == Flap || a == Degrade }
 
 // TargetsDevices reports whether a acts on devices and not on nodes.
 func (a Action) TargetsDevices() bool { return a == Roam || a == Reauthenticate }

@@ -52,7 +52,7 @@ func (v *validator) validateFault(path string, fault *Fault) {
 	v.validateTarget(path+".target", &fault.Target, fault.Action)
 	if fault.Peer != nil {
 		v.validateTarget(path+".peer", fault.Peer, fault.Action)
-		v.require(fault.Action == Cut || fault.Action == Flap || fault.Action == Degrade, "%s.peer has no meaning for action %s", path, fault.Action)
+		v.require(fault.Action.IsNetworkFault(), "%s.peer has no meaning for action %s", path, fault.Action)
 		v.require(!fault.Peer.IsMeasured(), "%s.peer.pick=%s is allowed only in target", path, fault.Peer.Pick)
 	}
 }
@@ -62,6 +62,7 @@ func (v *validator) validateTarget(path string, target *Target, action Action) {
 	v.require(slices.Contains([]Role{"", Controller, Transit, Hosting, Access, Host, AnyRouter}, target.Role), "%s: unknown role %q", path, target.Role)
 	v.require(target.Share >= 0 && target.Share <= 1 && target.Count >= 0 && (target.Share == 0 || target.Count == 0),
 		"%s: give share=%v in (0, 1] or a positive count=%d, not both", path, target.Share, target.Count)
+	v.require(!action.IsUndo() || target.Share == 0 && target.Count == 0 && target.Pick == "", "%s: action %s selects by names, role and regions only", path, action)
 	switch target.Pick {
 	case "", PickRandom:
 	case PickBusiest:

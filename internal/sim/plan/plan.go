@@ -1,0 +1,139 @@
+// Package plan derives a run's nodes, population and placement from a scenario,
+// a scale and a seed. Every process of a run derives an equal Plan.
+package plan
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
+)
+
+// NodeID indexes Plan.Nodes.
+type NodeID = faultnet.NodeID
+
+// These roles own network endpoints, and no scenario can name them.
+const (
+	// RoleSite stands for all the devices of one site.
+	RoleSite scenario.Role = "site"
+	// RoleAdmin stands for the administrators' clients.
+	RoleAdmin scenario.Role = "admin"
+)
+
+// firstObjectID leaves the lower IDs to the objects that bootstrapping creates.
+const firstObjectID = 1000
+
+// Node is anything with a position in the network.
+type Node struct {
+	ID     NodeID
+	Name   string
+	Role   scenario.Role
+	Region int
+	// ObjectID is the controller's, router's or host identity's ID in the cluster.
+	ObjectID uint32
+	// Uplinks are an access or hosting router's transit routers.
+	Uplinks []NodeID
+	// Routers are those that a host or a site's devices connect to.
+	Routers []NodeID
+	// Rack is equal for nodes that share a process and have no delay between
+	// them: a site with its access routers, or hosting routers with their hosts.
+	Rack int
+	// Services are the indexes of the services that a host binds.
+	Services []int
+}
+
+// Plan is immutable once built.
+type Plan struct {
+	// Scenario is already scaled.
+	Scenario *scenario.Scenario
+	Scale    float64
+	Seed     uint64
+
+	// Nodes has the controllers first, then the routers.
+	Nodes       []Node
+	Controllers []NodeID
+	Routers     []NodeID
+	Hosts       []NodeID
+	Sites       []NodeID
+	Admin       NodeID
+
+	// Services is in order of popularity.
+	Services []Service
+	Devices  []Device
+	// CommonServiceCount is the number of leading Services that every team may dial.
+	CommonServiceCount int
+	Teams              []Team
+
+	rackCount     int
+	roundTrips    [][]time.Duration
+	commonWeights Distribution
+	// commonShare is the fraction of connects that go to common services.
+	commonShare float64
+}
+
+// Build derives the plan. source is not yet scaled.
+func Build(source *scenario.Scenario, scale float64, seed uint64) (*Plan, error) {
+	scaled, err := source.Scale(scale)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Scenario: scaled, Scale: scale, Seed: seed}
+	hostingRacks := p.buildTopology()
+	if err := p.buildServices(hostingRacks); err != nil {
+		return nil, err
+	}
+	if err := p.buildTeams(); err != nil {
+		return nil, err
+	}
+	p.buildDevices()
+	p.Admin = p.addNode(Node{Name: "admin", Role: RoleAdmin, Region: len(scaled.Topology.Regions) - 1, Rack: p.addRack()})
+	return p, nil
+}
+
+// DeriveSeed returns 32 bytes that depend only on the run's seed, purpose and index.
+func (p *Plan) DeriveSeed(purpose string, index int) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "holdfast-sim/%d/%s/%d", p.Seed, purpose, index))
+}
+
+// NewRandom returns a generator that depends only on the run's seed, purpose and index.
+func (p *Plan) NewRandom(purpose string, index int) *rand.Rand {
+	return rand.New(rand.NewChaCha8(p.DeriveSeed(purpose, index)))
+}
+
+// RegionName returns the name of node's region.
+func (p *Plan) RegionName(node NodeID) string {
+	return p.Scenario.Topology.Regions[p.Nodes[node].Region].Name
+}
+
+// RoundTrip returns the fault-free round-trip time between two nodes.
+func (p *Plan) RoundTrip(from, to NodeID) time.Duration {
+	first, second := &p.Nodes[from], &p.Nodes[to]
+	if first.Rack == second.Rack {
+		return 0
+	}
+	return p.roundTrips[first.Region][second.Region]
+}
+
+// FindRouter returns the node of a router.
+func (p *Plan) FindRouter(router ids.Router) (NodeID, bool) {
+	index := int(router) - firstObjectID
+	if index < 0 || index >= len(p.Routers) {
+		return 0, false
+	}
+	return p.Routers[index], true
+}
+
+func (p *Plan) addNode(node Node) NodeID {
+	node.ID = NodeID(len(p.Nodes))
+	p.Nodes = append(p.Nodes, node)
+	return node.ID
+}
+
+func (p *Plan) addRack() int {
+	p.rackCount++
+	return p.rackCount - 1
+}
