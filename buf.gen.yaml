@@ -8,4 +8,4 @@ plugins:
     opt: [paths=source_relative, features=marshal+unmarshal+size+clone+equal]
   - local: protoc-gen-connect-go
     out: proto
-    opt: paths=source_relative
+    opt: [paths=source_relative, simple]

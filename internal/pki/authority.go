@@ -125,7 +125,7 @@ func (r *Root) certifyController(credentials *Credentials, issuerKey *ecdsa.Priv
 	if r.CrossCertificate != nil {
 		result.Issuer.chain = append(result.Issuer.chain, r.CrossCertificate)
 	}
-	result.Roots = MergeRoots([][]byte{r.Certificate}, credentials.Roots)
+	result.Roots = MergeDER([][]byte{r.Certificate}, credentials.Roots)
 	return result.issueControllerLeaf(hosts, r.Certificate, now)
 }
 
@@ -174,8 +174,8 @@ func (c *Credentials) readHosts() ([]string, error) {
 	return hosts, nil
 }
 
-// MergeRoots returns first, followed by the entries of second that it lacks.
-func MergeRoots(first, second [][]byte) [][]byte {
+// MergeDER returns first, followed by the certificates or keys of second that it lacks.
+func MergeDER(first, second [][]byte) [][]byte {
 	merged := slices.Clone(first)
 	for _, root := range second {
 		if !slices.ContainsFunc(merged, func(other []byte) bool { return slices.Equal(root, other) }) {

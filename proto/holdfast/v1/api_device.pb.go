@@ -298,9 +298,11 @@ func (x *LoginResponse) GetRenewCertificate() bool {
 }
 
 type ListServicesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
-	Linearizable  bool                   `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MinIndex     uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	Linearizable bool                   `protobuf:"varint,2,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// An OIDC ID token, for a staff identity.
+	IdToken       string `protobuf:"bytes,3,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *ListServicesRequest) GetLinearizable() bool {
 		return x.Linearizable
 	}
 	return false
+}
+
+func (x *ListServicesRequest) GetIdToken() string {
+	if x != nil {
+		return x.IdToken
+	}
+	return ""
 }
 
 type ListServicesResponse struct {
@@ -457,7 +466,9 @@ func (x *DialableService) GetAttributes() []string {
 type GetDirectoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Routers to include if the caller may use them, however many others there are.
-	Routers       []string `protobuf:"bytes,1,rep,name=routers,proto3" json:"routers,omitempty"`
+	Routers []string `protobuf:"bytes,1,rep,name=routers,proto3" json:"routers,omitempty"`
+	// As in LoginRequest.
+	MinIndex      uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +508,13 @@ func (x *GetDirectoryRequest) GetRouters() []string {
 		return x.Routers
 	}
 	return nil
+}
+
+func (x *GetDirectoryRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
 }
 
 // Directory tells a device where its cluster is and whom to trust.
@@ -745,10 +763,11 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\vlifetime_ms\x18\x02 \x01(\rR\n" +
 	"lifetimeMs\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
-	"\x11renew_certificate\x18\x04 \x01(\bR\x10renewCertificate\"V\n" +
+	"\x11renew_certificate\x18\x04 \x01(\bR\x10renewCertificate\"q\n" +
 	"\x13ListServicesRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\"\n" +
-	"\flinearizable\x18\x02 \x01(\bR\flinearizable\"f\n" +
+	"\flinearizable\x18\x02 \x01(\bR\flinearizable\x12\x19\n" +
+	"\bid_token\x18\x03 \x01(\tR\aidToken\"f\n" +
 	"\x14ListServicesResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x128\n" +
 	"\bservices\x18\x02 \x03(\v2\x1c.holdfast.v1.DialableServiceR\bservices\"E\n" +
@@ -756,9 +775,10 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
-	"attributes\"/\n" +
+	"attributes\"L\n" +
 	"\x13GetDirectoryRequest\x12\x18\n" +
-	"\arouters\x18\x01 \x03(\tR\arouters\"\xb8\x01\n" +
+	"\arouters\x18\x01 \x03(\tR\arouters\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xb8\x01\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x124\n" +

@@ -125,6 +125,7 @@ func (m *ListServicesRequest) CloneVT() *ListServicesRequest {
 	r := new(ListServicesRequest)
 	r.MinIndex = m.MinIndex
 	r.Linearizable = m.Linearizable
+	r.IdToken = m.IdToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -187,6 +188,7 @@ func (m *GetDirectoryRequest) CloneVT() *GetDirectoryRequest {
 		return (*GetDirectoryRequest)(nil)
 	}
 	r := new(GetDirectoryRequest)
+	r.MinIndex = m.MinIndex
 	if rhs := m.Routers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -437,6 +439,9 @@ func (this *ListServicesRequest) EqualVT(that *ListServicesRequest) bool {
 	if this.Linearizable != that.Linearizable {
 		return false
 	}
+	if this.IdToken != that.IdToken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -525,6 +530,9 @@ func (this *GetDirectoryRequest) EqualVT(that *GetDirectoryRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MinIndex != that.MinIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -932,6 +940,13 @@ func (m *ListServicesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IdToken) > 0 {
+		i -= len(m.IdToken)
+		copy(dAtA[i:], m.IdToken)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdToken)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Linearizable {
 		i--
 		if m.Linearizable {
@@ -1078,6 +1093,11 @@ func (m *GetDirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Routers) > 0 {
 		for iNdEx := len(m.Routers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1409,6 +1429,10 @@ func (m *ListServicesRequest) SizeVT() (n int) {
 	if m.Linearizable {
 		n += 2
 	}
+	l = len(m.IdToken)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1463,6 +1487,9 @@ func (m *GetDirectoryRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MinIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2291,6 +2318,38 @@ func (m *ListServicesRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Linearizable = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdToken", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdToken = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2617,6 +2676,25 @@ func (m *GetDirectoryRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Routers = append(m.Routers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIndex", wireType)
+			}
+			m.MinIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,14 +58,14 @@ const (
 // ClusterServiceClient is a client for the holdfast.v1.ClusterService service.
 type ClusterServiceClient interface {
 	// Works without quorum, and at any lease age.
-	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
-	TransferLeader(context.Context, *connect.Request[v1.TransferLeaderRequest]) (*connect.Response[v1.TransferLeaderResponse], error)
+	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.ClusterStatus, error)
+	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	// Commits a new token signing key for the controller that receives the request.
-	RotateSigningKey(context.Context, *connect.Request[v1.RotateSigningKeyRequest]) (*connect.Response[v1.RotateSigningKeyResponse], error)
+	RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error)
 	// Streams this controller's committed state. Works without quorum.
-	Backup(context.Context, *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupChunk], error)
+	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 	// Streams this controller's audit events from now on.
-	WatchAudit(context.Context, *connect.Request[v1.WatchAuditRequest]) (*connect.ServerStreamForClient[v1.AuditEvent], error)
+	WatchAudit(context.Context, *v1.WatchAuditRequest) (*connect.ServerStreamForClient[v1.AuditEvent], error)
 }
 
 // NewClusterServiceClient constructs a client for the holdfast.v1.ClusterService service. By
@@ -122,41 +122,53 @@ type clusterServiceClient struct {
 }
 
 // GetStatus calls holdfast.v1.ClusterService.GetStatus.
-func (c *clusterServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.ClusterStatus], error) {
-	return c.getStatus.CallUnary(ctx, req)
+func (c *clusterServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.ClusterStatus, error) {
+	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // TransferLeader calls holdfast.v1.ClusterService.TransferLeader.
-func (c *clusterServiceClient) TransferLeader(ctx context.Context, req *connect.Request[v1.TransferLeaderRequest]) (*connect.Response[v1.TransferLeaderResponse], error) {
-	return c.transferLeader.CallUnary(ctx, req)
+func (c *clusterServiceClient) TransferLeader(ctx context.Context, req *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error) {
+	response, err := c.transferLeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RotateSigningKey calls holdfast.v1.ClusterService.RotateSigningKey.
-func (c *clusterServiceClient) RotateSigningKey(ctx context.Context, req *connect.Request[v1.RotateSigningKeyRequest]) (*connect.Response[v1.RotateSigningKeyResponse], error) {
-	return c.rotateSigningKey.CallUnary(ctx, req)
+func (c *clusterServiceClient) RotateSigningKey(ctx context.Context, req *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error) {
+	response, err := c.rotateSigningKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Backup calls holdfast.v1.ClusterService.Backup.
-func (c *clusterServiceClient) Backup(ctx context.Context, req *connect.Request[v1.BackupRequest]) (*connect.ServerStreamForClient[v1.BackupChunk], error) {
-	return c.backup.CallServerStream(ctx, req)
+func (c *clusterServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error) {
+	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // WatchAudit calls holdfast.v1.ClusterService.WatchAudit.
-func (c *clusterServiceClient) WatchAudit(ctx context.Context, req *connect.Request[v1.WatchAuditRequest]) (*connect.ServerStreamForClient[v1.AuditEvent], error) {
-	return c.watchAudit.CallServerStream(ctx, req)
+func (c *clusterServiceClient) WatchAudit(ctx context.Context, req *v1.WatchAuditRequest) (*connect.ServerStreamForClient[v1.AuditEvent], error) {
+	return c.watchAudit.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // ClusterServiceHandler is an implementation of the holdfast.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// Works without quorum, and at any lease age.
-	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
-	TransferLeader(context.Context, *connect.Request[v1.TransferLeaderRequest]) (*connect.Response[v1.TransferLeaderResponse], error)
+	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.ClusterStatus, error)
+	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	// Commits a new token signing key for the controller that receives the request.
-	RotateSigningKey(context.Context, *connect.Request[v1.RotateSigningKeyRequest]) (*connect.Response[v1.RotateSigningKeyResponse], error)
+	RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error)
 	// Streams this controller's committed state. Works without quorum.
-	Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupChunk]) error
+	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupChunk]) error
 	// Streams this controller's audit events from now on.
-	WatchAudit(context.Context, *connect.Request[v1.WatchAuditRequest], *connect.ServerStream[v1.AuditEvent]) error
+	WatchAudit(context.Context, *v1.WatchAuditRequest, *connect.ServerStream[v1.AuditEvent]) error
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -166,31 +178,31 @@ type ClusterServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	clusterServiceMethods := v1.File_holdfast_v1_api_cluster_proto.Services().ByName("ClusterService").Methods()
-	clusterServiceGetStatusHandler := connect.NewUnaryHandler(
+	clusterServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(clusterServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
-	clusterServiceTransferLeaderHandler := connect.NewUnaryHandler(
+	clusterServiceTransferLeaderHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceTransferLeaderProcedure,
 		svc.TransferLeader,
 		connect.WithSchema(clusterServiceMethods.ByName("TransferLeader")),
 		connect.WithHandlerOptions(opts...),
 	)
-	clusterServiceRotateSigningKeyHandler := connect.NewUnaryHandler(
+	clusterServiceRotateSigningKeyHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceRotateSigningKeyProcedure,
 		svc.RotateSigningKey,
 		connect.WithSchema(clusterServiceMethods.ByName("RotateSigningKey")),
 		connect.WithHandlerOptions(opts...),
 	)
-	clusterServiceBackupHandler := connect.NewServerStreamHandler(
+	clusterServiceBackupHandler := connect.NewServerStreamHandlerSimple(
 		ClusterServiceBackupProcedure,
 		svc.Backup,
 		connect.WithSchema(clusterServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
-	clusterServiceWatchAuditHandler := connect.NewServerStreamHandler(
+	clusterServiceWatchAuditHandler := connect.NewServerStreamHandlerSimple(
 		ClusterServiceWatchAuditProcedure,
 		svc.WatchAudit,
 		connect.WithSchema(clusterServiceMethods.ByName("WatchAudit")),
@@ -217,29 +229,29 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 // UnimplementedClusterServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedClusterServiceHandler struct{}
 
-func (UnimplementedClusterServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.ClusterStatus], error) {
+func (UnimplementedClusterServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.ClusterStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.GetStatus is not implemented"))
 }
 
-func (UnimplementedClusterServiceHandler) TransferLeader(context.Context, *connect.Request[v1.TransferLeaderRequest]) (*connect.Response[v1.TransferLeaderResponse], error) {
+func (UnimplementedClusterServiceHandler) TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.TransferLeader is not implemented"))
 }
 
-func (UnimplementedClusterServiceHandler) RotateSigningKey(context.Context, *connect.Request[v1.RotateSigningKeyRequest]) (*connect.Response[v1.RotateSigningKeyResponse], error) {
+func (UnimplementedClusterServiceHandler) RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.RotateSigningKey is not implemented"))
 }
 
-func (UnimplementedClusterServiceHandler) Backup(context.Context, *connect.Request[v1.BackupRequest], *connect.ServerStream[v1.BackupChunk]) error {
+func (UnimplementedClusterServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupChunk]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.Backup is not implemented"))
 }
 
-func (UnimplementedClusterServiceHandler) WatchAudit(context.Context, *connect.Request[v1.WatchAuditRequest], *connect.ServerStream[v1.AuditEvent]) error {
+func (UnimplementedClusterServiceHandler) WatchAudit(context.Context, *v1.WatchAuditRequest, *connect.ServerStream[v1.AuditEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.WatchAudit is not implemented"))
 }
 
 // LocalServiceClient is a client for the holdfast.v1.LocalService service.
 type LocalServiceClient interface {
-	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
 }
 
 // NewLocalServiceClient constructs a client for the holdfast.v1.LocalService service. By default,
@@ -268,13 +280,17 @@ type localServiceClient struct {
 }
 
 // Recover calls holdfast.v1.LocalService.Recover.
-func (c *localServiceClient) Recover(ctx context.Context, req *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
-	return c.recover.CallUnary(ctx, req)
+func (c *localServiceClient) Recover(ctx context.Context, req *v1.RecoverRequest) (*v1.RecoverResponse, error) {
+	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // LocalServiceHandler is an implementation of the holdfast.v1.LocalService service.
 type LocalServiceHandler interface {
-	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
 }
 
 // NewLocalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -284,7 +300,7 @@ type LocalServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewLocalServiceHandler(svc LocalServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	localServiceMethods := v1.File_holdfast_v1_api_cluster_proto.Services().ByName("LocalService").Methods()
-	localServiceRecoverHandler := connect.NewUnaryHandler(
+	localServiceRecoverHandler := connect.NewUnaryHandlerSimple(
 		LocalServiceRecoverProcedure,
 		svc.Recover,
 		connect.WithSchema(localServiceMethods.ByName("Recover")),
@@ -303,6 +319,6 @@ func NewLocalServiceHandler(svc LocalServiceHandler, opts ...connect.HandlerOpti
 // UnimplementedLocalServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedLocalServiceHandler struct{}
 
-func (UnimplementedLocalServiceHandler) Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
+func (UnimplementedLocalServiceHandler) Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.LocalService.Recover is not implemented"))
 }

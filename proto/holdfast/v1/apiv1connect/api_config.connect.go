@@ -59,16 +59,16 @@ const (
 type ConfigServiceClient interface {
 	// Needs quorum, unless dry_run is set. An error with a nonzero index is the
 	// request's committed outcome. Any other error describes this attempt only.
-	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
+	Apply(context.Context, *v1.ApplyRequest) (*v1.ApplyResponse, error)
 	// Settles an OUTCOME_UNKNOWN. It commits an abort if the request has not applied.
-	ResolveRequest(context.Context, *connect.Request[v1.ResolveRequestRequest]) (*connect.Response[v1.ResolveRequestResponse], error)
-	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error)
+	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
 	// Needs quorum.
-	CreateEnrollment(context.Context, *connect.Request[v1.CreateEnrollmentRequest]) (*connect.Response[v1.CreateEnrollmentResponse], error)
-	Explain(context.Context, *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.ExplainResponse], error)
+	CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error)
+	Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error)
 	// Denies an identity at once, with or without quorum. To lift a block, apply
 	// a set_blocked update.
-	Block(context.Context, *connect.Request[v1.BlockRequest]) (*connect.Response[v1.BlockResponse], error)
+	Block(context.Context, *v1.BlockRequest) (*v1.BlockResponse, error)
 }
 
 // NewConfigServiceClient constructs a client for the holdfast.v1.ConfigService service. By default,
@@ -132,49 +132,73 @@ type configServiceClient struct {
 }
 
 // Apply calls holdfast.v1.ConfigService.Apply.
-func (c *configServiceClient) Apply(ctx context.Context, req *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
-	return c.apply.CallUnary(ctx, req)
+func (c *configServiceClient) Apply(ctx context.Context, req *v1.ApplyRequest) (*v1.ApplyResponse, error) {
+	response, err := c.apply.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ResolveRequest calls holdfast.v1.ConfigService.ResolveRequest.
-func (c *configServiceClient) ResolveRequest(ctx context.Context, req *connect.Request[v1.ResolveRequestRequest]) (*connect.Response[v1.ResolveRequestResponse], error) {
-	return c.resolveRequest.CallUnary(ctx, req)
+func (c *configServiceClient) ResolveRequest(ctx context.Context, req *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error) {
+	response, err := c.resolveRequest.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // List calls holdfast.v1.ConfigService.List.
-func (c *configServiceClient) List(ctx context.Context, req *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
-	return c.list.CallUnary(ctx, req)
+func (c *configServiceClient) List(ctx context.Context, req *v1.ListRequest) (*v1.ListResponse, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CreateEnrollment calls holdfast.v1.ConfigService.CreateEnrollment.
-func (c *configServiceClient) CreateEnrollment(ctx context.Context, req *connect.Request[v1.CreateEnrollmentRequest]) (*connect.Response[v1.CreateEnrollmentResponse], error) {
-	return c.createEnrollment.CallUnary(ctx, req)
+func (c *configServiceClient) CreateEnrollment(ctx context.Context, req *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error) {
+	response, err := c.createEnrollment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Explain calls holdfast.v1.ConfigService.Explain.
-func (c *configServiceClient) Explain(ctx context.Context, req *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.ExplainResponse], error) {
-	return c.explain.CallUnary(ctx, req)
+func (c *configServiceClient) Explain(ctx context.Context, req *v1.ExplainRequest) (*v1.ExplainResponse, error) {
+	response, err := c.explain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Block calls holdfast.v1.ConfigService.Block.
-func (c *configServiceClient) Block(ctx context.Context, req *connect.Request[v1.BlockRequest]) (*connect.Response[v1.BlockResponse], error) {
-	return c.block.CallUnary(ctx, req)
+func (c *configServiceClient) Block(ctx context.Context, req *v1.BlockRequest) (*v1.BlockResponse, error) {
+	response, err := c.block.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ConfigServiceHandler is an implementation of the holdfast.v1.ConfigService service.
 type ConfigServiceHandler interface {
 	// Needs quorum, unless dry_run is set. An error with a nonzero index is the
 	// request's committed outcome. Any other error describes this attempt only.
-	Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error)
+	Apply(context.Context, *v1.ApplyRequest) (*v1.ApplyResponse, error)
 	// Settles an OUTCOME_UNKNOWN. It commits an abort if the request has not applied.
-	ResolveRequest(context.Context, *connect.Request[v1.ResolveRequestRequest]) (*connect.Response[v1.ResolveRequestResponse], error)
-	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error)
+	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
 	// Needs quorum.
-	CreateEnrollment(context.Context, *connect.Request[v1.CreateEnrollmentRequest]) (*connect.Response[v1.CreateEnrollmentResponse], error)
-	Explain(context.Context, *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.ExplainResponse], error)
+	CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error)
+	Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error)
 	// Denies an identity at once, with or without quorum. To lift a block, apply
 	// a set_blocked update.
-	Block(context.Context, *connect.Request[v1.BlockRequest]) (*connect.Response[v1.BlockResponse], error)
+	Block(context.Context, *v1.BlockRequest) (*v1.BlockResponse, error)
 }
 
 // NewConfigServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -184,37 +208,37 @@ type ConfigServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	configServiceMethods := v1.File_holdfast_v1_api_config_proto.Services().ByName("ConfigService").Methods()
-	configServiceApplyHandler := connect.NewUnaryHandler(
+	configServiceApplyHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceApplyProcedure,
 		svc.Apply,
 		connect.WithSchema(configServiceMethods.ByName("Apply")),
 		connect.WithHandlerOptions(opts...),
 	)
-	configServiceResolveRequestHandler := connect.NewUnaryHandler(
+	configServiceResolveRequestHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceResolveRequestProcedure,
 		svc.ResolveRequest,
 		connect.WithSchema(configServiceMethods.ByName("ResolveRequest")),
 		connect.WithHandlerOptions(opts...),
 	)
-	configServiceListHandler := connect.NewUnaryHandler(
+	configServiceListHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceListProcedure,
 		svc.List,
 		connect.WithSchema(configServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
-	configServiceCreateEnrollmentHandler := connect.NewUnaryHandler(
+	configServiceCreateEnrollmentHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceCreateEnrollmentProcedure,
 		svc.CreateEnrollment,
 		connect.WithSchema(configServiceMethods.ByName("CreateEnrollment")),
 		connect.WithHandlerOptions(opts...),
 	)
-	configServiceExplainHandler := connect.NewUnaryHandler(
+	configServiceExplainHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceExplainProcedure,
 		svc.Explain,
 		connect.WithSchema(configServiceMethods.ByName("Explain")),
 		connect.WithHandlerOptions(opts...),
 	)
-	configServiceBlockHandler := connect.NewUnaryHandler(
+	configServiceBlockHandler := connect.NewUnaryHandlerSimple(
 		ConfigServiceBlockProcedure,
 		svc.Block,
 		connect.WithSchema(configServiceMethods.ByName("Block")),
@@ -243,26 +267,26 @@ func NewConfigServiceHandler(svc ConfigServiceHandler, opts ...connect.HandlerOp
 // UnimplementedConfigServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedConfigServiceHandler struct{}
 
-func (UnimplementedConfigServiceHandler) Apply(context.Context, *connect.Request[v1.ApplyRequest]) (*connect.Response[v1.ApplyResponse], error) {
+func (UnimplementedConfigServiceHandler) Apply(context.Context, *v1.ApplyRequest) (*v1.ApplyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.Apply is not implemented"))
 }
 
-func (UnimplementedConfigServiceHandler) ResolveRequest(context.Context, *connect.Request[v1.ResolveRequestRequest]) (*connect.Response[v1.ResolveRequestResponse], error) {
+func (UnimplementedConfigServiceHandler) ResolveRequest(context.Context, *v1.ResolveRequestRequest) (*v1.ResolveRequestResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.ResolveRequest is not implemented"))
 }
 
-func (UnimplementedConfigServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
+func (UnimplementedConfigServiceHandler) List(context.Context, *v1.ListRequest) (*v1.ListResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.List is not implemented"))
 }
 
-func (UnimplementedConfigServiceHandler) CreateEnrollment(context.Context, *connect.Request[v1.CreateEnrollmentRequest]) (*connect.Response[v1.CreateEnrollmentResponse], error) {
+func (UnimplementedConfigServiceHandler) CreateEnrollment(context.Context, *v1.CreateEnrollmentRequest) (*v1.CreateEnrollmentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.CreateEnrollment is not implemented"))
 }
 
-func (UnimplementedConfigServiceHandler) Explain(context.Context, *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.ExplainResponse], error) {
+func (UnimplementedConfigServiceHandler) Explain(context.Context, *v1.ExplainRequest) (*v1.ExplainResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.Explain is not implemented"))
 }
 
-func (UnimplementedConfigServiceHandler) Block(context.Context, *connect.Request[v1.BlockRequest]) (*connect.Response[v1.BlockResponse], error) {
+func (UnimplementedConfigServiceHandler) Block(context.Context, *v1.BlockRequest) (*v1.BlockResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConfigService.Block is not implemented"))
 }

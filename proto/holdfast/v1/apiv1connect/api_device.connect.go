@@ -54,14 +54,13 @@ const (
 type DeviceServiceClient interface {
 	// Trades an enrollment token's secret for a certificate. Needs quorum.
 	// Repeating it with the same public_key is safe.
-	Enroll(context.Context, *connect.Request[v1.EnrollRequest]) (*connect.Response[v1.EnrollResponse], error)
-	Login(context.Context, *connect.Request[v1.LoginRequest]) (*connect.Response[v1.LoginResponse], error)
-	// Lists the services that the caller may dial. A staff identity must also
-	// send its session token as "Authorization: Bearer TOKEN".
-	ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error)
-	GetDirectory(context.Context, *connect.Request[v1.GetDirectoryRequest]) (*connect.Response[v1.Directory], error)
+	Enroll(context.Context, *v1.EnrollRequest) (*v1.EnrollResponse, error)
+	Login(context.Context, *v1.LoginRequest) (*v1.LoginResponse, error)
+	// Lists the services that the caller may dial.
+	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
+	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.Directory, error)
 	// Issues a new certificate for the caller's key.
-	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
+	RenewCertificate(context.Context, *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error)
 }
 
 // NewDeviceServiceClient constructs a client for the holdfast.v1.DeviceService service. By default,
@@ -118,42 +117,61 @@ type deviceServiceClient struct {
 }
 
 // Enroll calls holdfast.v1.DeviceService.Enroll.
-func (c *deviceServiceClient) Enroll(ctx context.Context, req *connect.Request[v1.EnrollRequest]) (*connect.Response[v1.EnrollResponse], error) {
-	return c.enroll.CallUnary(ctx, req)
+func (c *deviceServiceClient) Enroll(ctx context.Context, req *v1.EnrollRequest) (*v1.EnrollResponse, error) {
+	response, err := c.enroll.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Login calls holdfast.v1.DeviceService.Login.
-func (c *deviceServiceClient) Login(ctx context.Context, req *connect.Request[v1.LoginRequest]) (*connect.Response[v1.LoginResponse], error) {
-	return c.login.CallUnary(ctx, req)
+func (c *deviceServiceClient) Login(ctx context.Context, req *v1.LoginRequest) (*v1.LoginResponse, error) {
+	response, err := c.login.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListServices calls holdfast.v1.DeviceService.ListServices.
-func (c *deviceServiceClient) ListServices(ctx context.Context, req *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error) {
-	return c.listServices.CallUnary(ctx, req)
+func (c *deviceServiceClient) ListServices(ctx context.Context, req *v1.ListServicesRequest) (*v1.ListServicesResponse, error) {
+	response, err := c.listServices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetDirectory calls holdfast.v1.DeviceService.GetDirectory.
-func (c *deviceServiceClient) GetDirectory(ctx context.Context, req *connect.Request[v1.GetDirectoryRequest]) (*connect.Response[v1.Directory], error) {
-	return c.getDirectory.CallUnary(ctx, req)
+func (c *deviceServiceClient) GetDirectory(ctx context.Context, req *v1.GetDirectoryRequest) (*v1.Directory, error) {
+	response, err := c.getDirectory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RenewCertificate calls holdfast.v1.DeviceService.RenewCertificate.
-func (c *deviceServiceClient) RenewCertificate(ctx context.Context, req *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error) {
-	return c.renewCertificate.CallUnary(ctx, req)
+func (c *deviceServiceClient) RenewCertificate(ctx context.Context, req *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error) {
+	response, err := c.renewCertificate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DeviceServiceHandler is an implementation of the holdfast.v1.DeviceService service.
 type DeviceServiceHandler interface {
 	// Trades an enrollment token's secret for a certificate. Needs quorum.
 	// Repeating it with the same public_key is safe.
-	Enroll(context.Context, *connect.Request[v1.EnrollRequest]) (*connect.Response[v1.EnrollResponse], error)
-	Login(context.Context, *connect.Request[v1.LoginRequest]) (*connect.Response[v1.LoginResponse], error)
-	// Lists the services that the caller may dial. A staff identity must also
-	// send its session token as "Authorization: Bearer TOKEN".
-	ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error)
-	GetDirectory(context.Context, *connect.Request[v1.GetDirectoryRequest]) (*connect.Response[v1.Directory], error)
+	Enroll(context.Context, *v1.EnrollRequest) (*v1.EnrollResponse, error)
+	Login(context.Context, *v1.LoginRequest) (*v1.LoginResponse, error)
+	// Lists the services that the caller may dial.
+	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
+	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.Directory, error)
 	// Issues a new certificate for the caller's key.
-	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
+	RenewCertificate(context.Context, *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error)
 }
 
 // NewDeviceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -163,31 +181,31 @@ type DeviceServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	deviceServiceMethods := v1.File_holdfast_v1_api_device_proto.Services().ByName("DeviceService").Methods()
-	deviceServiceEnrollHandler := connect.NewUnaryHandler(
+	deviceServiceEnrollHandler := connect.NewUnaryHandlerSimple(
 		DeviceServiceEnrollProcedure,
 		svc.Enroll,
 		connect.WithSchema(deviceServiceMethods.ByName("Enroll")),
 		connect.WithHandlerOptions(opts...),
 	)
-	deviceServiceLoginHandler := connect.NewUnaryHandler(
+	deviceServiceLoginHandler := connect.NewUnaryHandlerSimple(
 		DeviceServiceLoginProcedure,
 		svc.Login,
 		connect.WithSchema(deviceServiceMethods.ByName("Login")),
 		connect.WithHandlerOptions(opts...),
 	)
-	deviceServiceListServicesHandler := connect.NewUnaryHandler(
+	deviceServiceListServicesHandler := connect.NewUnaryHandlerSimple(
 		DeviceServiceListServicesProcedure,
 		svc.ListServices,
 		connect.WithSchema(deviceServiceMethods.ByName("ListServices")),
 		connect.WithHandlerOptions(opts...),
 	)
-	deviceServiceGetDirectoryHandler := connect.NewUnaryHandler(
+	deviceServiceGetDirectoryHandler := connect.NewUnaryHandlerSimple(
 		DeviceServiceGetDirectoryProcedure,
 		svc.GetDirectory,
 		connect.WithSchema(deviceServiceMethods.ByName("GetDirectory")),
 		connect.WithHandlerOptions(opts...),
 	)
-	deviceServiceRenewCertificateHandler := connect.NewUnaryHandler(
+	deviceServiceRenewCertificateHandler := connect.NewUnaryHandlerSimple(
 		DeviceServiceRenewCertificateProcedure,
 		svc.RenewCertificate,
 		connect.WithSchema(deviceServiceMethods.ByName("RenewCertificate")),
@@ -214,22 +232,22 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 // UnimplementedDeviceServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedDeviceServiceHandler struct{}
 
-func (UnimplementedDeviceServiceHandler) Enroll(context.Context, *connect.Request[v1.EnrollRequest]) (*connect.Response[v1.EnrollResponse], error) {
+func (UnimplementedDeviceServiceHandler) Enroll(context.Context, *v1.EnrollRequest) (*v1.EnrollResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.Enroll is not implemented"))
 }
 
-func (UnimplementedDeviceServiceHandler) Login(context.Context, *connect.Request[v1.LoginRequest]) (*connect.Response[v1.LoginResponse], error) {
+func (UnimplementedDeviceServiceHandler) Login(context.Context, *v1.LoginRequest) (*v1.LoginResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.Login is not implemented"))
 }
 
-func (UnimplementedDeviceServiceHandler) ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error) {
+func (UnimplementedDeviceServiceHandler) ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.ListServices is not implemented"))
 }
 
-func (UnimplementedDeviceServiceHandler) GetDirectory(context.Context, *connect.Request[v1.GetDirectoryRequest]) (*connect.Response[v1.Directory], error) {
+func (UnimplementedDeviceServiceHandler) GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.Directory, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.GetDirectory is not implemented"))
 }
 
-func (UnimplementedDeviceServiceHandler) RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error) {
+func (UnimplementedDeviceServiceHandler) RenewCertificate(context.Context, *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.RenewCertificate is not implemented"))
 }

@@ -51,11 +51,11 @@ const (
 
 // RuntimeServiceClient is a client for the holdfast.v1.RuntimeService service.
 type RuntimeServiceClient interface {
-	ListRouters(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListRoutersResponse], error)
-	ListTerminators(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListTerminatorsResponse], error)
-	ListLinks(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListLinksResponse], error)
+	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
+	ListTerminators(context.Context, *v1.ListRuntimeRequest) (*v1.ListTerminatorsResponse, error)
+	ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error)
 	// Lists the circuits that this controller owns.
-	ListCircuits(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListCircuitsResponse], error)
+	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
 }
 
 // NewRuntimeServiceClient constructs a client for the holdfast.v1.RuntimeService service. By
@@ -105,32 +105,48 @@ type runtimeServiceClient struct {
 }
 
 // ListRouters calls holdfast.v1.RuntimeService.ListRouters.
-func (c *runtimeServiceClient) ListRouters(ctx context.Context, req *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListRoutersResponse], error) {
-	return c.listRouters.CallUnary(ctx, req)
+func (c *runtimeServiceClient) ListRouters(ctx context.Context, req *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error) {
+	response, err := c.listRouters.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListTerminators calls holdfast.v1.RuntimeService.ListTerminators.
-func (c *runtimeServiceClient) ListTerminators(ctx context.Context, req *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListTerminatorsResponse], error) {
-	return c.listTerminators.CallUnary(ctx, req)
+func (c *runtimeServiceClient) ListTerminators(ctx context.Context, req *v1.ListRuntimeRequest) (*v1.ListTerminatorsResponse, error) {
+	response, err := c.listTerminators.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListLinks calls holdfast.v1.RuntimeService.ListLinks.
-func (c *runtimeServiceClient) ListLinks(ctx context.Context, req *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListLinksResponse], error) {
-	return c.listLinks.CallUnary(ctx, req)
+func (c *runtimeServiceClient) ListLinks(ctx context.Context, req *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error) {
+	response, err := c.listLinks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListCircuits calls holdfast.v1.RuntimeService.ListCircuits.
-func (c *runtimeServiceClient) ListCircuits(ctx context.Context, req *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListCircuitsResponse], error) {
-	return c.listCircuits.CallUnary(ctx, req)
+func (c *runtimeServiceClient) ListCircuits(ctx context.Context, req *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error) {
+	response, err := c.listCircuits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RuntimeServiceHandler is an implementation of the holdfast.v1.RuntimeService service.
 type RuntimeServiceHandler interface {
-	ListRouters(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListRoutersResponse], error)
-	ListTerminators(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListTerminatorsResponse], error)
-	ListLinks(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListLinksResponse], error)
+	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
+	ListTerminators(context.Context, *v1.ListRuntimeRequest) (*v1.ListTerminatorsResponse, error)
+	ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error)
 	// Lists the circuits that this controller owns.
-	ListCircuits(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListCircuitsResponse], error)
+	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
 }
 
 // NewRuntimeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -140,25 +156,25 @@ type RuntimeServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	runtimeServiceMethods := v1.File_holdfast_v1_api_runtime_proto.Services().ByName("RuntimeService").Methods()
-	runtimeServiceListRoutersHandler := connect.NewUnaryHandler(
+	runtimeServiceListRoutersHandler := connect.NewUnaryHandlerSimple(
 		RuntimeServiceListRoutersProcedure,
 		svc.ListRouters,
 		connect.WithSchema(runtimeServiceMethods.ByName("ListRouters")),
 		connect.WithHandlerOptions(opts...),
 	)
-	runtimeServiceListTerminatorsHandler := connect.NewUnaryHandler(
+	runtimeServiceListTerminatorsHandler := connect.NewUnaryHandlerSimple(
 		RuntimeServiceListTerminatorsProcedure,
 		svc.ListTerminators,
 		connect.WithSchema(runtimeServiceMethods.ByName("ListTerminators")),
 		connect.WithHandlerOptions(opts...),
 	)
-	runtimeServiceListLinksHandler := connect.NewUnaryHandler(
+	runtimeServiceListLinksHandler := connect.NewUnaryHandlerSimple(
 		RuntimeServiceListLinksProcedure,
 		svc.ListLinks,
 		connect.WithSchema(runtimeServiceMethods.ByName("ListLinks")),
 		connect.WithHandlerOptions(opts...),
 	)
-	runtimeServiceListCircuitsHandler := connect.NewUnaryHandler(
+	runtimeServiceListCircuitsHandler := connect.NewUnaryHandlerSimple(
 		RuntimeServiceListCircuitsProcedure,
 		svc.ListCircuits,
 		connect.WithSchema(runtimeServiceMethods.ByName("ListCircuits")),
@@ -183,18 +199,18 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 // UnimplementedRuntimeServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedRuntimeServiceHandler struct{}
 
-func (UnimplementedRuntimeServiceHandler) ListRouters(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListRoutersResponse], error) {
+func (UnimplementedRuntimeServiceHandler) ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListRouters is not implemented"))
 }
 
-func (UnimplementedRuntimeServiceHandler) ListTerminators(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListTerminatorsResponse], error) {
+func (UnimplementedRuntimeServiceHandler) ListTerminators(context.Context, *v1.ListRuntimeRequest) (*v1.ListTerminatorsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListTerminators is not implemented"))
 }
 
-func (UnimplementedRuntimeServiceHandler) ListLinks(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListLinksResponse], error) {
+func (UnimplementedRuntimeServiceHandler) ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListLinks is not implemented"))
 }
 
-func (UnimplementedRuntimeServiceHandler) ListCircuits(context.Context, *connect.Request[v1.ListRuntimeRequest]) (*connect.Response[v1.ListCircuitsResponse], error) {
+func (UnimplementedRuntimeServiceHandler) ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListCircuits is not implemented"))
 }

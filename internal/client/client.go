@@ -1,0 +1,121 @@
+// Package client calls the controllers' HTTPS API.
+//
+// A Client probes all controllers in parallel and sends a request to one that
+// has just answered, so a silent controller costs nothing. It sends the highest
+// index that it has seen with every read. Every error is an *apierror.Error,
+// except for those of local files.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+)
+
+// Options may be zero.
+type Options struct {
+	// Controller is the only HOST:PORT to use, if set.
+	Controller string
+	Network    wire.Network
+}
+
+// Client is safe for concurrent use. Its methods do not modify their requests.
+type Client struct {
+	credentials  *pki.Credentials
+	identityFile string
+	state        *state
+	pool         *pool
+	// addEndpoint connects to a controller that may be outside pool.
+	addEndpoint func(address string) *endpoint
+	disconnect  context.CancelFunc
+}
+
+// Open returns a client for an identity file. It keeps the highest index and
+// the requests with unknown outcome in identityFile + ".state".
+func Open(identityFile string, options Options) (*Client, error) {
+	credentials, err := pki.LoadCredentials(identityFile)
+	if err != nil {
+		return nil, err
+	}
+	return newAuthenticatedClient(credentials, identityFile, options)
+}
+
+// New returns a client that uses no file. It connects on first use.
+func New(credentials *pki.Credentials, options Options) (*Client, error) {
+	return newAuthenticatedClient(credentials, "", options)
+}
+
+func newAuthenticatedClient(credentials *pki.Credentials, identityFile string, options Options) (*Client, error) {
+	state, err := loadState(identityFile, credentials.ClusterID)
+	if err != nil {
+		return nil, err
+	}
+	c, err := newClient(credentials.Controllers, credentials.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), options)
+	if err != nil {
+		return nil, err
+	}
+	c.credentials, c.identityFile, c.state = credentials, identityFile, state
+	return c, nil
+}
+
+func newClient(addresses []string, config *tls.Config, options Options) (*Client, error) {
+	if options.Controller != "" {
+		addresses = []string{options.Controller}
+	}
+	if len(addresses) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "no controller address is known")
+	}
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, apierror.New(apierror.InvalidArgument, "controller address %q is not HOST:PORT", address)
+		}
+	}
+	if options.Network == nil {
+		options.Network = wire.TCP{}
+	}
+	lifetime, disconnect := context.WithCancel(context.Background())
+	c := &Client{state: &state{}, pool: &pool{}, disconnect: disconnect}
+	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options.Network, address, config) }
+	for _, address := range addresses {
+		c.pool.endpoints = append(c.pool.endpoints, c.addEndpoint(address))
+	}
+	return c, nil
+}
+
+// Close drops all connections. It returns an error if the state file is out of date.
+func (c *Client) Close() error {
+	c.disconnect()
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
+	return c.state.saveError
+}
+
+// Credentials returns the credentials that the client was created with.
+func (c *Client) Credentials() *pki.Credentials { return c.credentials }
+
+// Index returns the highest index seen.
+func (c *Client) Index() uint64 { return c.state.readIndex() }
+
+// ObserveIndex records an index that the caller learned elsewhere.
+func (c *Client) ObserveIndex(index uint64) { c.state.raiseIndex(index) }
+
+// indexed is a response that reports a log index.
+type indexed[Response any] interface {
+	*Response
+	GetIndex() uint64
+}
+
+// callIndexed is call, and raises the client's index to that of the answer.
+func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+	response, err := call(ctx, c.pool, policy, attempt)
+	if err == nil {
+		c.ObserveIndex(Pointer(response).GetIndex())
+	} else if isCommittedOutcome(err) {
+		c.ObserveIndex(decodeAnswer(err).Index)
+	}
+	return response, err
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
+)
+
+// GetStatus returns the view of the best-informed reachable controller. Each
+// member that answered is described by its own report.
+func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
+	views, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ClusterStatus, error) {
+		return e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	best := slices.MaxFunc(views, func(a, b *apiv1.ClusterStatus) int {
+		return cmp.Or(cmp.Compare(a.ClusterEpoch, b.ClusterEpoch), cmp.Compare(rankView(a), rankView(b)),
+			cmp.Compare(a.Index, b.Index), cmp.Compare(a.Lease.GetLoginsStopInMs(), b.Lease.GetLoginsStopInMs()))
+	})
+	for _, view := range views {
+		own, member := findMember(view, view.Controller), findMember(best, view.Controller)
+		if own != nil && member != nil && own.Id == member.Id {
+			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
+			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
+		}
+		best.PendingBlocks = append(best.PendingBlocks, view.PendingBlocks...)
+	}
+	slices.Sort(best.PendingBlocks)
+	best.PendingBlocks = slices.Compact(best.PendingBlocks)
+	return best, nil
+}
+
+func rankView(view *apiv1.ClusterStatus) int {
+	switch {
+	case !view.Quorum:
+		return 0
+	case view.Leader != view.Controller:
+		return 1
+	default:
+		return 2
+	}
+}
+
+func findMember(view *apiv1.ClusterStatus, name string) *apiv1.MemberStatus {
+	if index := slices.IndexFunc(view.Members, func(member *apiv1.MemberStatus) bool { return member.Name == name }); index >= 0 {
+		return view.Members[index]
+	}
+	return nil
+}
+
+// TransferLeader returns once the controller named target leads.
+func (c *Client) TransferLeader(ctx context.Context, target string) (*apiv1.TransferLeaderResponse, error) {
+	return call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
+		return e.cluster.TransferLeader(ctx, &apiv1.TransferLeaderRequest{Target: target})
+	})
+}
+
+// RotateSigningKey rotates the key of the controller that request names.
+func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSigningKeyRequest) (*apiv1.RotateSigningKeyResponse, error) {
+	listed, err := c.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Name: request.Controller})
+	if err != nil {
+		return nil, err
+	}
+	if request.Controller == "" || len(listed.Objects) != 1 {
+		return nil, apierror.New(apierror.InvalidArgument, "controller=%q does not name one controller", request.Controller)
+	}
+	target := newSinglePool(c.addEndpoint(listed.Objects[0].GetController().GetAddress()))
+	response, err := call(ctx, target, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.RotateSigningKeyResponse, error) {
+		return e.cluster.RotateSigningKey(ctx, request)
+	})
+	c.ObserveIndex(response.GetIndex())
+	return response, err
+}
+
+// Backup writes the state of the most up-to-date reachable controller to output.
+func (c *Client) Backup(ctx context.Context, output io.Writer) error {
+	type candidate struct {
+		endpoint *endpoint
+		index    uint64
+	}
+	candidates, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
+		status, err := e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
+		return &candidate{e, status.GetIndex()}, err
+	})
+	if err != nil {
+		return err
+	}
+	source := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.index, b.index) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := source.endpoint.cluster.Backup(ctx, &apiv1.BackupRequest{MinIndex: c.Index()})
+	if err != nil {
+		return describeCallError(err)
+	}
+	for stream.Receive() {
+		if _, err := output.Write(stream.Msg().Data); err != nil {
+			return err
+		}
+	}
+	return describeCallError(errors.Join(stream.Err(), stream.Close()))
+}
+
+// WatchAudit calls handle, serially, with the events of every controller that is
+// reachable now. It returns when ctx ends, handle fails or all streams have ended.
+func (c *Client) WatchAudit(ctx context.Context, handle func(*apiv1.AuditEvent) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	events, ends := make(chan *apiv1.AuditEvent), make(chan error, len(c.pool.endpoints))
+	for _, e := range c.pool.endpoints {
+		go func() { ends <- receiveAuditEvents(ctx, e, events) }()
+	}
+	var failures []error
+	for len(failures) < len(c.pool.endpoints) {
+		select {
+		case event := <-events:
+			if err := handle(event); err != nil {
+				return err
+			}
+		case err := <-ends:
+			failures = append(failures, err)
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return selectFailure(failures)
+}
+
+func receiveAuditEvents(ctx context.Context, e *endpoint, events chan<- *apiv1.AuditEvent) error {
+	stream, err := e.cluster.WatchAudit(ctx, &apiv1.WatchAuditRequest{})
+	if err != nil {
+		return describeCallError(err)
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		select {
+		case events <- stream.Msg():
+		case <-ctx.Done():
+		}
+	}
+	return describeCallError(cmp.Or(stream.Err(), io.EOF))
+}
+
+// Recover asks the running controller that owns dataDirectory for a forced recovery.
+func Recover(ctx context.Context, dataDirectory string, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
+	transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return apicodec.DialLocalSocket(ctx, dataDirectory)
+	}}
+	defer transport.CloseIdleConnections()
+	response, err := apiv1connect.NewLocalServiceClient(&http.Client{Transport: transport}, "http://localhost").Recover(ctx, request)
+	return response, describeCallError(err)
+}
+
+func describeCallError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if answer := decodeAnswer(err); answer != nil {
+		return answer
+	}
+	return describeUnreachable([]error{err})
+}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// Login returns a session token. idToken is empty except for a staff identity.
+func (c *Client) Login(ctx context.Context, idToken string) (*apiv1.LoginResponse, error) {
+	request := &apiv1.LoginRequest{IdToken: idToken, MinIndex: c.Index()}
+	return call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
+		return e.device.Login(ctx, request)
+	})
+}
+
+// ListServices returns the services that the identity may dial.
+func (c *Client) ListServices(ctx context.Context, request *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
+	request = &apiv1.ListServicesRequest{MinIndex: max(request.MinIndex, c.Index()), Linearizable: request.Linearizable, IdToken: request.IdToken}
+	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListServicesResponse, error) {
+		return e.device.ListServices(ctx, request)
+	})
+}
+
+// RefreshDirectory returns a copy of the credentials with current addresses and
+// roots, and saves it if the client has an identity file. The addresses include
+// each of routers that the identity may use. It works without quorum.
+func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.Credentials, error) {
+	request := &apiv1.GetDirectoryRequest{Routers: routers, MinIndex: c.Index()}
+	directory, err := call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.Directory, error) {
+		return e.device.GetDirectory(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.saveCredentials(applyDirectory(c.credentials, directory))
+}
+
+// RenewCertificate is like RefreshDirectory, and also renews the certificate.
+func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error) {
+	response, err := call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RenewCertificateResponse, error) {
+		return e.device.RenewCertificate(ctx, &apiv1.RenewCertificateRequest{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	renewed, err := c.credentials.WithChain(response.Chain, response.Directory.GetRoots())
+	if err != nil {
+		return nil, apierror.New(apierror.Internal, "renewed certificate: %v", err)
+	}
+	return c.saveCredentials(applyDirectory(renewed, response.Directory))
+}
+
+// saveCredentials returns credentials even if it cannot save them.
+func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials, error) {
+	if c.identityFile == "" {
+		return credentials, nil
+	}
+	return credentials, credentials.Save(c.identityFile)
+}
+
+// applyDirectory only adds roots, so that the current certificate stays valid,
+// and only adds revoked issuers, because the directory may be stale.
+func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory) *pki.Credentials {
+	result := *credentials
+	result.Roots = pki.MergeDER(credentials.Roots, directory.GetRoots())
+	result.RevokedIssuers = pki.MergeDER(credentials.RevokedIssuers, directory.GetRevokedIssuers())
+	if len(directory.GetControllers()) > 0 {
+		result.Controllers = directory.Controllers
+	}
+	if len(directory.GetRouters()) > 0 {
+		result.Routers = make([]pki.RouterAddress, len(directory.Routers))
+		for index, router := range directory.Routers {
+			result.Routers[index] = pki.RouterAddress{Name: router.Name, Address: router.Address}
+		}
+	}
+	return &result
+}

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
+)
+
+const (
+	// responsiveWindow is how long received bytes prove that a controller is alive.
+	responsiveWindow = 100 * time.Millisecond
+	// connectionTimeout is the silence after which a connection is replaced.
+	connectionTimeout = 5 * time.Second
+)
+
+// dialError proves that no request reached the controller.
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
+
+// endpoint is the HTTP/2 connection to one controller.
+type endpoint struct {
+	address   string
+	lifetime  context.Context
+	transport *http.Transport
+	// lastReceived is a clock.ReadProcessClock reading, or 0.
+	lastReceived atomic.Int64
+	probes       singleflight.Group
+
+	config  apiv1connect.ConfigServiceClient
+	runtime apiv1connect.RuntimeServiceClient
+	device  apiv1connect.DeviceServiceClient
+	cluster apiv1connect.ClusterServiceClient
+}
+
+// newEndpoint connects on first use, and disconnects when lifetime ends.
+func newEndpoint(lifetime context.Context, network wire.Network, address string, config *tls.Config) *endpoint {
+	e := &endpoint{address: address, lifetime: lifetime}
+	e.transport = &http.Transport{
+		Protocols:          new(http.Protocols),
+		MaxConnsPerHost:    1,
+		DisableCompression: true,
+		IdleConnTimeout:    time.Minute,
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
+		DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
+			conn, err := wire.DialTLS(lifetime, observedNetwork{network, e}, address, config)
+			if err != nil {
+				return nil, dialError{err}
+			}
+			return conn, nil
+		},
+	}
+	e.transport.Protocols.SetHTTP2(true)
+	httpClient, baseURL := &http.Client{Transport: e.transport}, "https://"+address
+	e.config = apiv1connect.NewConfigServiceClient(httpClient, baseURL)
+	e.runtime = apiv1connect.NewRuntimeServiceClient(httpClient, baseURL)
+	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)
+	e.cluster = apiv1connect.NewClusterServiceClient(httpClient, baseURL)
+	return e
+}
+
+func (e *endpoint) isResponsive() bool {
+	last := clock.Instant(e.lastReceived.Load())
+	return last != 0 && clock.ReadProcessClock().Sub(last) < responsiveWindow
+}
+
+// startProbe sends a request that has no effect, unless one is in flight. Any
+// HTTP status counts as an answer.
+func (e *endpoint) startProbe() <-chan singleflight.Result {
+	return e.probes.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(e.lifetime, connectionTimeout)
+		defer cancel()
+		err := e.requestHealth(ctx)
+		if _, dialFailed := errors.AsType[dialError](err); err != nil && !dialFailed && ctx.Err() == nil {
+			// The connection may predate a restart of the controller.
+			err = e.requestHealth(ctx)
+		}
+		if err != nil {
+			e.lastReceived.Store(0)
+			e.transport.CloseIdleConnections()
+		}
+		return nil, err
+	})
+}
+
+func (e *endpoint) requestHealth(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+e.address+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := e.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, 4096))
+	return errors.Join(err, response.Body.Close())
+}
+
+// silenceMonitor tells a slow request from a silent controller, by probing.
+type silenceMonitor struct {
+	endpoint *endpoint
+	// probedAt is when the oldest unanswered probe was sent, or 0.
+	probedAt clock.Instant
+}
+
+// measureSilence returns how long the controller has left a probe unanswered.
+// Measuring from the probe keeps a pause of this process from counting.
+func (m *silenceMonitor) measureSilence() time.Duration {
+	now := clock.ReadProcessClock()
+	if m.probedAt != 0 && clock.Instant(m.endpoint.lastReceived.Load()) < m.probedAt {
+		return now.Sub(m.probedAt)
+	}
+	m.probedAt = 0
+	if !m.endpoint.isResponsive() {
+		m.probedAt = now
+		m.endpoint.startProbe()
+	}
+	return 0
+}
+
+type observedNetwork struct {
+	wire.Network
+	endpoint *endpoint
+}
+
+func (n observedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	stopClosing := context.AfterFunc(n.endpoint.lifetime, func() { _ = conn.Close() })
+	return &observedConn{conn, n.endpoint, stopClosing}, nil
+}
+
+type observedConn struct {
+	net.Conn
+	endpoint    *endpoint
+	stopClosing func() bool
+}
+
+func (c *observedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if err == nil {
+		c.endpoint.lastReceived.Store(int64(clock.ReadProcessClock()))
+	} else {
+		c.endpoint.lastReceived.Store(0)
+	}
+	return count, err
+}
+
+func (c *observedConn) Close() error {
+	c.stopClosing()
+	return c.Conn.Close()
+}

@@ -1,0 +1,339 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+)
+
+const (
+	monitorInterval = 25 * time.Millisecond
+	// hedgeSilence is the silence after which a second controller is asked.
+	hedgeSilence = 200 * time.Millisecond
+	// gatherWindow is how long gather waits for others after one has answered a probe.
+	gatherWindow = 500 * time.Millisecond
+)
+
+// retryPolicy says how long a request may look for a controller that can serve it.
+type retryPolicy struct {
+	// hasEffect means that an unanswered attempt is an OUTCOME_UNKNOWN.
+	hasEffect bool
+	// quorumWindow is the time from the first attempt in which NO_QUORUM starts
+	// another. It is short because each one can take most of the 1 s limit.
+	quorumWindow time.Duration
+	// silenceLimit is the silence after which an attempt is abandoned.
+	silenceLimit time.Duration
+}
+
+// retryWindow is the time from the first attempt in which other refusals start another.
+const retryWindow = 700 * time.Millisecond
+
+var (
+	readPolicy  = retryPolicy{quorumWindow: 150 * time.Millisecond, silenceLimit: connectionTimeout}
+	writePolicy = retryPolicy{hasEffect: true, quorumWindow: 150 * time.Millisecond, silenceLimit: 750 * time.Millisecond}
+)
+
+// refusalRanks lists the codes that another controller may not give, least
+// informative first.
+var refusalRanks = []apierror.Code{
+	apierror.Unavailable, apierror.NotReady, apierror.Overloaded, apierror.UnknownKey,
+	apierror.LeaseExpired, apierror.StaleReplica, apierror.NoQuorum, apierror.OutcomeUnknown,
+}
+
+// pool is the set of controllers that a client may use.
+type pool struct {
+	endpoints []*endpoint
+	// preferred served the last request.
+	preferred atomic.Pointer[endpoint]
+}
+
+type probeResult struct {
+	endpoint *endpoint
+	err      error
+}
+
+// probeExcept sends one result for each endpoint but skipped, fastest first.
+func (p *pool) probeExcept(skipped *endpoint, results chan<- probeResult) {
+	for _, e := range p.endpoints {
+		if e != skipped {
+			go func() { results <- probeResult{e, (<-e.startProbe()).Err} }()
+		}
+	}
+}
+
+type attemptResult[Response any] struct {
+	monitor  *silenceMonitor
+	response *Response
+	err      error
+}
+
+type attemptFunc[Response any] func(context.Context, *endpoint) (*Response, error)
+
+// failover is the state of one request across controllers.
+type failover[Response any] struct {
+	pool    *pool
+	policy  retryPolicy
+	attempt attemptFunc[Response]
+
+	probes        chan probeResult
+	pendingProbes int
+	probeErrors   []error
+	// first is the endpoint that was tried without a probe, until the others are probed.
+	first *endpoint
+
+	results        chan attemptResult[Response]
+	running        []*silenceMonitor
+	firstAttemptAt time.Time
+	refusal        *apierror.Error
+}
+
+// call sends a request to one responsive controller at a time, until one serves
+// it. A silent controller receives the request only if it falls silent within
+// responsiveWindow of the send.
+func call[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := &failover[Response]{
+		pool: p, policy: policy, attempt: attempt, pendingProbes: len(p.endpoints),
+		probes:  make(chan probeResult, len(p.endpoints)),
+		results: make(chan attemptResult[Response], len(p.endpoints)),
+	}
+	if preferred := p.preferred.Load(); preferred != nil && preferred.isResponsive() {
+		f.first = preferred
+		f.pendingProbes--
+		f.startAttempt(ctx, preferred)
+	} else {
+		p.probeExcept(nil, f.probes)
+	}
+	return f.run(ctx)
+}
+
+func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		var candidates <-chan probeResult
+		if allSilent := f.checkRunningAttempts(); allSilent && f.mayStartAttempt() {
+			if f.first != nil {
+				f.pool.probeExcept(f.first, f.probes)
+				f.first = nil
+			}
+			candidates = f.probes
+		} else if len(f.running) == 0 {
+			return nil, f.describeFailure()
+		}
+		select {
+		case <-ticker.C:
+		case probe := <-candidates:
+			f.pendingProbes--
+			if probe.err != nil {
+				f.probeErrors = append(f.probeErrors, probe.err)
+			} else {
+				f.startAttempt(ctx, probe.endpoint)
+			}
+		case result := <-f.results:
+			if result.err == nil {
+				f.pool.preferred.Store(result.monitor.endpoint)
+				return result.response, nil
+			}
+			if final := f.recordFailure(result); final != nil {
+				return nil, final
+			}
+		case <-ctx.Done():
+			for _, monitor := range f.running {
+				f.recordUnanswered(monitor.endpoint, ctx.Err().Error())
+			}
+			f.probeErrors = append(f.probeErrors, ctx.Err())
+			return nil, f.describeFailure()
+		}
+	}
+}
+
+func (f *failover[Response]) startAttempt(ctx context.Context, e *endpoint) {
+	if f.firstAttemptAt.IsZero() {
+		f.firstAttemptAt = time.Now()
+	}
+	monitor := &silenceMonitor{endpoint: e}
+	f.running = append(f.running, monitor)
+	go func() {
+		response, err := f.attempt(ctx, e)
+		f.results <- attemptResult[Response]{monitor, response, err}
+	}()
+}
+
+// checkRunningAttempts abandons those past silenceLimit, and reports whether
+// every other one is past hedgeSilence.
+func (f *failover[Response]) checkRunningAttempts() bool {
+	allSilent, expired := true, false
+	for _, monitor := range f.running {
+		silence := monitor.measureSilence()
+		allSilent = allSilent && silence >= hedgeSilence
+		expired = expired || silence >= f.policy.silenceLimit
+	}
+	// A hedge extends a read, but a write is due within its limit regardless.
+	if expired && (allSilent || f.policy.hasEffect) {
+		for _, monitor := range f.running {
+			f.recordUnanswered(monitor.endpoint, "no response")
+		}
+		f.running, f.pendingProbes = nil, 0
+	}
+	return allSilent
+}
+
+func (f *failover[Response]) mayStartAttempt() bool {
+	switch {
+	case f.pendingProbes == 0:
+		return false
+	case f.refusal == nil || f.refusal.Code == apierror.Unavailable:
+		return true
+	case f.refusal.Code == apierror.NoQuorum || f.refusal.Code == apierror.OutcomeUnknown:
+		return time.Since(f.firstAttemptAt) < f.policy.quorumWindow
+	default:
+		return time.Since(f.firstAttemptAt) < retryWindow
+	}
+}
+
+// recordFailure returns the request's error if result settles it.
+func (f *failover[Response]) recordFailure(result attemptResult[Response]) error {
+	f.running = slices.DeleteFunc(f.running, func(monitor *silenceMonitor) bool { return monitor == result.monitor })
+	f.pool.preferred.CompareAndSwap(result.monitor.endpoint, nil)
+	if _, neverSent := errors.AsType[dialError](result.err); neverSent {
+		f.probeErrors = append(f.probeErrors, result.err)
+		return nil
+	}
+	answer := decodeAnswer(result.err)
+	switch {
+	case answer == nil:
+		f.recordUnanswered(result.monitor.endpoint, result.err.Error())
+		return nil
+	case slices.Contains(refusalRanks, answer.Code):
+		f.recordRefusal(answer)
+		return nil
+	case !f.policy.hasEffect || isCommittedOutcome(answer):
+		return answer
+	}
+	// The answer describes this attempt only. An earlier one may still apply.
+	for _, monitor := range f.running {
+		f.recordUnanswered(monitor.endpoint, "no response")
+	}
+	if f.refusal != nil && f.refusal.Code == apierror.OutcomeUnknown {
+		return f.refusal
+	}
+	return answer
+}
+
+// decodeAnswer returns nil if err is a transport failure.
+func decodeAnswer(err error) *apierror.Error {
+	if answer, ok := errors.AsType[*apierror.Error](err); ok {
+		return answer
+	}
+	return apicodec.DecodeError(err)
+}
+
+// isCommittedOutcome reports whether err is a write's result from the log.
+func isCommittedOutcome(err error) bool {
+	answer, ok := errors.AsType[*apierror.Error](err)
+	return ok && answer.Index != 0 && !slices.Contains(refusalRanks, answer.Code)
+}
+
+func (f *failover[Response]) recordUnanswered(e *endpoint, reason string) {
+	if f.policy.hasEffect {
+		f.recordRefusal(apierror.New(apierror.OutcomeUnknown, "the request may have reached controller %s: %s", e.address, reason))
+	} else {
+		f.recordRefusal(apierror.New(apierror.Unavailable, "controller %s: %s", e.address, reason))
+	}
+}
+
+func (f *failover[Response]) recordRefusal(refusal *apierror.Error) {
+	if f.refusal == nil || slices.Index(refusalRanks, refusal.Code) > slices.Index(refusalRanks, f.refusal.Code) {
+		f.refusal = refusal
+	}
+}
+
+func (f *failover[Response]) describeFailure() error {
+	if f.refusal != nil {
+		return f.refusal
+	}
+	return describeUnreachable(f.probeErrors)
+}
+
+func describeUnreachable(causes []error) error {
+	code := apierror.Unavailable
+	messages := make([]string, len(causes))
+	for index, cause := range causes {
+		messages[index] = cause.Error()
+		alert, ok := errors.AsType[*net.OpError](cause)
+		if errors.Is(cause, pki.ErrUntrusted) || ok && alert.Op == "remote error" {
+			code = apierror.Unauthenticated
+		}
+	}
+	return apierror.New(code, "no controller answered: %s", strings.Join(messages, "; "))
+}
+
+// gather sends a request to every responsive controller. It fails only if none serves it.
+func gather[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
+	probes := make(chan probeResult, len(p.endpoints))
+	p.probeExcept(nil, probes)
+	var (
+		attempts    sync.WaitGroup
+		responses   = make([]*Response, len(p.endpoints))
+		failures    = make([]error, len(p.endpoints))
+		probeErrors []error
+		windowEnd   <-chan time.Time
+	)
+collect:
+	for index := range p.endpoints {
+		select {
+		case probe := <-probes:
+			if probe.err != nil {
+				probeErrors = append(probeErrors, probe.err)
+				continue
+			}
+			if windowEnd == nil {
+				windowEnd = time.After(gatherWindow)
+			}
+			attempts.Go(func() { responses[index], failures[index] = call(ctx, newSinglePool(probe.endpoint), policy, attempt) })
+		case <-windowEnd:
+			break collect
+		case <-ctx.Done():
+			probeErrors = append(probeErrors, ctx.Err())
+			break collect
+		}
+	}
+	attempts.Wait()
+	if responses = slices.DeleteFunc(responses, func(response *Response) bool { return response == nil }); len(responses) > 0 {
+		return responses, nil
+	}
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) == 0 {
+		return nil, describeUnreachable(probeErrors)
+	}
+	return nil, selectFailure(failures)
+}
+
+// selectFailure returns the most informative of failures.
+func selectFailure(failures []error) error {
+	return slices.MaxFunc(failures, func(a, b error) int { return rankFailure(a) - rankFailure(b) })
+}
+
+// rankFailure puts a final answer above every refusal.
+func rankFailure(err error) int {
+	if rank := slices.Index(refusalRanks, apierror.CodeOf(err)); rank >= 0 {
+		return rank
+	}
+	return len(refusalRanks)
+}
+
+func newSinglePool(e *endpoint) *pool {
+	single := &pool{endpoints: []*endpoint{e}}
+	single.preferred.Store(e)
+	return single
+}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+)
+
+const (
+	stateVersion = 1
+	// maxUnknownRequests bounds stateRecord.UnknownRequests. The oldest are dropped.
+	maxUnknownRequests = 10_000
+)
+
+type stateRecord struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	// Index never decreases.
+	Index uint64 `json:"index"`
+	// UnknownRequests lists the request IDs whose outcome is unknown, oldest first.
+	UnknownRequests []string `json:"unknown_requests,omitempty"`
+}
+
+// state is what a client remembers. With a path, the processes that use one
+// identity file share it.
+type state struct {
+	path string
+
+	// mutex is taken before the file lock.
+	mutex     sync.Mutex
+	record    stateRecord
+	saveError error
+}
+
+func loadState(identityFile, clusterID string) (*state, error) {
+	s := &state{record: stateRecord{Version: stateVersion, ClusterID: clusterID}}
+	if identityFile == "" {
+		return s, nil
+	}
+	s.path = identityFile + ".state"
+	var err error
+	s.record, err = s.readFile()
+	return s, err
+}
+
+// readFile returns an empty record if the file is absent or is for another cluster.
+func (s *state) readFile() (stateRecord, error) {
+	empty := stateRecord{Version: stateVersion, ClusterID: s.record.ClusterID}
+	content, err := os.ReadFile(s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return empty, nil
+	}
+	var record stateRecord
+	if err == nil {
+		err = json.Unmarshal(content, &record)
+	}
+	switch {
+	case err != nil:
+		return empty, fmt.Errorf("read client state %s: %w", s.path, err)
+	case record.Version != stateVersion:
+		return empty, fmt.Errorf("client state %s has version=%d, expected %d", s.path, record.Version, stateVersion)
+	case record.ClusterID != empty.ClusterID:
+		return empty, nil
+	}
+	return record, nil
+}
+
+// applyChange runs change on the record in memory, then on the one in the file.
+// A failure to save must not hide a request's result, so Client.Close reports it.
+func (s *state) applyChange(change func(*stateRecord) (changed bool)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if change(&s.record) && s.path != "" {
+		s.saveError = s.changeFile(change)
+	}
+}
+
+func (s *state) changeFile(change func(*stateRecord) bool) error {
+	lock := flock.New(s.path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return fmt.Errorf("lock client state: %w", err)
+	}
+	defer func() { _ = lock.Unlock() }()
+	record, err := s.readFile()
+	if err != nil || !change(&record) {
+		return err
+	}
+	content, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return pki.WritePrivateFile(s.path, content)
+}
+
+func (s *state) readIndex() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.record.Index
+}
+
+func (s *state) raiseIndex(index uint64) {
+	s.applyChange(func(record *stateRecord) bool {
+		changed := index > record.Index
+		record.Index = max(record.Index, index)
+		return changed
+	})
+}
+
+func (s *state) isUnknown(requestID string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.record.UnknownRequests, requestID)
+}
+
+func (s *state) setUnknown(requestID string, unknown bool) {
+	s.applyChange(func(record *stateRecord) bool {
+		index := slices.Index(record.UnknownRequests, requestID)
+		switch {
+		case unknown && index < 0:
+			excess := max(len(record.UnknownRequests)+1-maxUnknownRequests, 0)
+			record.UnknownRequests = append(record.UnknownRequests[excess:], requestID)
+		case !unknown && index >= 0:
+			record.UnknownRequests = slices.Delete(record.UnknownRequests, index, index+1)
+		default:
+			return false
+		}
+		return true
+	})
+}
