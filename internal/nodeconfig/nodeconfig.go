@@ -1,0 +1,148 @@
+// Package nodeconfig reads and writes the config files of controllers and routers.
+//
+// A file holds only what differs between hosts. Names, regions and members are
+// in the replicated configuration. Relative paths start at the file's directory.
+package nodeconfig
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+
+	"github.com/goccy/go-yaml"
+)
+
+// Version is the version of both file formats.
+const Version = 1
+
+const (
+	// DefaultMetricsAddress is on loopback, because metrics need no credentials.
+	DefaultMetricsAddress = "127.0.0.1:9470"
+	// metricsOff is the value of metrics_listen that disables the listener.
+	metricsOff = "off"
+)
+
+// Node holds the fields that both files have.
+type Node struct {
+	Version         int    `yaml:"version"`
+	CredentialsFile string `yaml:"credentials"`
+	DataDirectory   string `yaml:"data_dir,omitempty"`
+	ListenAddress   string `yaml:"listen"`
+	// MetricsAddress is empty if there is no metrics listener.
+	MetricsAddress string `yaml:"metrics_listen"`
+	// LogLevel is debug, info, warn or error. Empty means info.
+	LogLevel string `yaml:"log_level,omitempty"`
+}
+
+// Controller is a controller's config file.
+type Controller struct {
+	Node `yaml:",inline"`
+	// AuditFile, if set, receives audit events as JSON lines.
+	AuditFile string `yaml:"audit_file,omitempty"`
+}
+
+// Router is a router's config file.
+type Router struct {
+	Node `yaml:",inline"`
+	// AdvertiseAddress is where others reach the router. Empty means ListenAddress.
+	AdvertiseAddress string `yaml:"advertise,omitempty"`
+}
+
+// Level returns LogLevel, which a Load function has validated.
+func (n Node) Level() slog.Level {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(n.LogLevel))
+	return level
+}
+
+// LoadController reads a controller's file. An error has the code
+// INVALID_ARGUMENT and names the file and line.
+func LoadController(path string) (Controller, error) {
+	config := Controller{Node: Node{MetricsAddress: DefaultMetricsAddress}}
+	file, err := decodeFile(path, &config)
+	if err != nil {
+		return Controller{}, err
+	}
+	file.checkNode(&config.Node)
+	file.requireField("data_dir", config.DataDirectory)
+	file.resolvePath(&config.AuditFile)
+	return config, file.firstError
+}
+
+// LoadRouter is like LoadController. A router has no metrics listener by default.
+func LoadRouter(path string) (Router, error) {
+	var config Router
+	file, err := decodeFile(path, &config)
+	if err != nil {
+		return Router{}, err
+	}
+	file.checkNode(&config.Node)
+	file.checkAddress("advertise", config.AdvertiseAddress)
+	field, advertised := "advertise", config.AdvertiseAddress
+	if advertised == "" {
+		field, advertised = "listen", config.ListenAddress
+	}
+	if host, _, _ := net.SplitHostPort(advertised); host == "" || net.ParseIP(host).IsUnspecified() {
+		file.reportField(field, "%q is not an address that others can connect to: set advertise to HOST:PORT", advertised)
+	}
+	return config, file.firstError
+}
+
+func (f *sourceFile) checkNode(node *Node) {
+	if node.Version != 0 && node.Version != Version {
+		f.reportField("version", "%d is not supported, expected %d", node.Version, Version)
+	}
+	node.Version = Version
+	if node.MetricsAddress == metricsOff {
+		node.MetricsAddress = ""
+	}
+	f.requireField("credentials", node.CredentialsFile)
+	f.requireField("listen", node.ListenAddress)
+	f.checkAddress("listen", node.ListenAddress)
+	f.checkAddress("metrics_listen", node.MetricsAddress)
+	if node.LogLevel != "" && new(slog.Level).UnmarshalText([]byte(node.LogLevel)) != nil {
+		f.reportField("log_level", "%q is not debug, info, warn or error", node.LogLevel)
+	}
+	f.resolvePath(&node.CredentialsFile)
+	f.resolvePath(&node.DataDirectory)
+}
+
+func (f *sourceFile) checkAddress(field, address string) {
+	if address == "" {
+		return
+	}
+	_, port, _ := net.SplitHostPort(address)
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		f.reportField(field, "%q is not HOST:PORT", address)
+	}
+}
+
+// Save writes the file that LoadController reads.
+func (c Controller) Save(path string) error {
+	c.Node = c.prepareForSave()
+	return writeFile(path, c)
+}
+
+// Save writes the file that LoadRouter reads.
+func (r Router) Save(path string) error {
+	r.Node = r.prepareForSave()
+	return writeFile(path, r)
+}
+
+func (n Node) prepareForSave() Node {
+	n.Version = Version
+	if n.MetricsAddress == "" {
+		n.MetricsAddress = metricsOff
+	}
+	return n
+}
+
+func writeFile[Config Controller | Router](path string, config Config) error {
+	content, err := yaml.Marshal(config)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, content, 0o644)
+}
