@@ -475,7 +475,9 @@ type Identity struct {
 	// If set, each login needs an ID token for this subject.
 	Staff *Staff `protobuf:"bytes,7,opt,name=staff,proto3" json:"staff,omitempty"`
 	// Output only: an enrollment created the identity, so prune keeps it.
-	SelfEnrolled  bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
+	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
+	// Output only: the log index at which public_key was set.
+	KeyIndex      uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +566,13 @@ func (x *Identity) GetSelfEnrolled() bool {
 		return x.SelfEnrolled
 	}
 	return false
+}
+
+func (x *Identity) GetKeyIndex() uint64 {
+	if x != nil {
+		return x.KeyIndex
+	}
+	return 0
 }
 
 type Staff struct {
@@ -1476,7 +1485,10 @@ type ClusterSettings struct {
 	SessionTtlMs   uint32 `protobuf:"varint,2,opt,name=session_ttl_ms,json=sessionTtlMs,proto3" json:"session_ttl_ms,omitempty"`
 	MaxIsolationMs uint32 `protobuf:"varint,3,opt,name=max_isolation_ms,json=maxIsolationMs,proto3" json:"max_isolation_ms,omitempty"`
 	// DER root certificates.
-	Roots         [][]byte `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots [][]byte `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`
+	// Output only. The name is "cluster".
+	Id            uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,6 +1549,20 @@ func (x *ClusterSettings) GetRoots() [][]byte {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *ClusterSettings) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ClusterSettings) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // EnrollmentToken sets the key of one existing identity or router, once.
@@ -2077,7 +2103,7 @@ type Transaction struct {
 	// OIDC providers that puts omits. Routers, use_router policies and admins are
 	// pruned only if puts has at least one. Self-enrolled identities are kept.
 	Prune bool `protobuf:"varint,5,opt,name=prune,proto3" json:"prune,omitempty"`
-	// If nonzero, CONFLICT if any object changed at a greater index.
+	// If nonzero, CONFLICT if any object other than a TerminatorRecord changed at a greater index.
 	ExpectedIndex uint64 `protobuf:"varint,6,opt,name=expected_index,json=expectedIndex,proto3" json:"expected_index,omitempty"`
 	// Cluster time, set by the controller that receives the request. Enrollment
 	// checks and deletes expired tokens against it.
@@ -2825,7 +2851,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0eenrollment_key\x18\v \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\renrollmentKey\x12@\n" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06sourceB\x06\n" +
-	"\x04body\"\x8c\x02\n" +
+	"\x04body\"\xa9\x02\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -2837,7 +2863,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12(\n" +
 	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12#\n" +
-	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolledB\b\n" +
+	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolled\x12\x1b\n" +
+	"\tkey_index\x18\t \x01(\x04R\bkeyIndexB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
 	"\b_blocked\"=\n" +
@@ -2937,13 +2964,15 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x96\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xba\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
 	"\x0esession_ttl_ms\x18\x02 \x01(\rR\fsessionTtlMs\x12(\n" +
 	"\x10max_isolation_ms\x18\x03 \x01(\rR\x0emaxIsolationMs\x12\x14\n" +
-	"\x05roots\x18\x04 \x03(\fR\x05roots\"\xff\x01\n" +
+	"\x05roots\x18\x04 \x03(\fR\x05roots\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\"\xff\x01\n" +
 	"\x0fEnrollmentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

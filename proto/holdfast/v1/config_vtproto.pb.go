@@ -156,6 +156,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Name = m.Name
 	r.Staff = m.Staff.CloneVT()
 	r.SelfEnrolled = m.SelfEnrolled
+	r.KeyIndex = m.KeyIndex
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -478,6 +479,8 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.ClusterId = m.ClusterId
 	r.SessionTtlMs = m.SessionTtlMs
 	r.MaxIsolationMs = m.MaxIsolationMs
+	r.Id = m.Id
+	r.Name = m.Name
 	if rhs := m.Roots; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1318,6 +1321,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if this.SelfEnrolled != that.SelfEnrolled {
 		return false
 	}
+	if this.KeyIndex != that.KeyIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1759,6 +1765,12 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Id != that.Id {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2853,6 +2865,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyIndex))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.SelfEnrolled {
 		i--
 		if m.SelfEnrolled {
@@ -3748,6 +3765,18 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Roots) > 0 {
 		for iNdEx := len(m.Roots) - 1; iNdEx >= 0; iNdEx-- {
@@ -5188,6 +5217,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.SelfEnrolled {
 		n += 2
 	}
+	if m.KeyIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5560,6 +5592,13 @@ func (m *ClusterSettings) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6916,6 +6955,25 @@ func (m *Identity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.SelfEnrolled = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyIndex", wireType)
+			}
+			m.KeyIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9453,6 +9511,57 @@ func (m *ClusterSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Roots = append(m.Roots, make([]byte, postIndex-iNdEx))
 			copy(m.Roots[len(m.Roots)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,56 @@
+package policy
+
+import "slices"
+
+// Entity is an identity, a service or a router, as a selector sees it.
+type Entity struct {
+	ID uint32
+	// Sorted, without duplicates.
+	Attributes []string
+}
+
+// Selector has exactly one field set. Each slice is sorted, without duplicates.
+type Selector struct {
+	All   bool
+	IDs   []uint32
+	AnyOf []string
+	AllOf []string
+}
+
+// Matches reports whether s selects entity.
+func (s *Selector) Matches(entity Entity) bool {
+	if len(s.AllOf) > 0 {
+		return ContainsAll(entity.Attributes, s.AllOf)
+	}
+	if _, found := slices.BinarySearch(s.IDs, entity.ID); found || s.All {
+		return true
+	}
+	return slices.ContainsFunc(entity.Attributes, func(attribute string) bool {
+		_, found := slices.BinarySearch(s.AnyOf, attribute)
+		return found
+	})
+}
+
+// Covers reports whether s provably selects everything that other selects.
+func (s *Selector) Covers(other *Selector) bool {
+	switch {
+	case s.All || other.All:
+		return s.All
+	case len(other.IDs) > 0:
+		return ContainsAll(s.IDs, other.IDs)
+	case len(other.AnyOf) > 0:
+		return ContainsAll(s.AnyOf, other.AnyOf)
+	default:
+		return s.Matches(Entity{Attributes: other.AllOf})
+	}
+}
+
+// ContainsAll reports whether subset is a subset of set. Both are sorted, without duplicates.
+func ContainsAll[T comparable](set, subset []T) bool {
+	for _, element := range set {
+		if len(subset) > 0 && element == subset[0] {
+			subset = subset[1:]
+		}
+	}
+	return len(subset) == 0
+}

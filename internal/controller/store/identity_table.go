@@ -1,0 +1,230 @@
+package store
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// Identity is the allocation-free form of apiv1.Identity.
+type Identity struct {
+	ID   ids.Identity
+	Name string
+	// Sorted and shared.
+	Attributes []string
+	// PublicKey and KeyIndex are zero unless Enrolled.
+	PublicKey [ed25519.PublicKeySize]byte
+	// KeyIndex is the log index at which PublicKey was set.
+	KeyIndex                 uint64
+	Enrolled, Admin, Blocked bool
+	Staff                    *apiv1.Staff
+}
+
+// HasKey reports whether publicKey is the identity's committed key.
+func (i Identity) HasKey(publicKey []byte) bool {
+	return i.Enrolled && string(i.PublicKey[:]) == string(publicKey)
+}
+
+// KeyPrefix returns the first 8 bytes of the public key, big endian.
+func (i Identity) KeyPrefix() uint64 { return binary.BigEndian.Uint64(i.PublicKey[:]) }
+
+type identityFlags uint8
+
+const (
+	flagEnrolled identityFlags = 1 << iota
+	flagAdmin
+	flagBlocked
+	flagStaff
+	flagSelfEnrolled
+)
+
+// identityRow holds no pointer. A nameLength of 0 means absent.
+type identityRow struct {
+	publicKey    [ed25519.PublicKeySize]byte
+	keyIndex     uint64
+	attributeSet uint32
+	nameOffset   uint16
+	nameLength   uint8
+	flags        identityFlags
+}
+
+func (r *identityRow) has(flag identityFlags) bool { return r.flags&flag != 0 }
+
+func (r *identityRow) isUsableAdmin() bool {
+	return r.flags&(flagAdmin|flagEnrolled|flagBlocked) == flagAdmin|flagEnrolled
+}
+
+// identityPage has one pointer, and it comes first, so that the garbage
+// collector scans one word for 64 identities.
+type identityPage struct {
+	// An ID never gets a second name, so this holds at most PageSize names.
+	names string
+	rows  [persistent.PageSize]identityRow
+}
+
+func (p *identityPage) readName(row *identityRow) string {
+	return p.names[row.nameOffset:][:row.nameLength]
+}
+
+type identityTable struct {
+	pages            persistent.Pages[identityPage]
+	names            persistent.NameIndex
+	attributes       attributeSets
+	staff            persistent.Vector[*apiv1.Staff]
+	rowCount         int
+	usableAdminCount int
+}
+
+// findRow returns a nil row if id is absent.
+func (t *identityTable) findRow(id uint32) (*identityPage, *identityRow) {
+	page := t.pages.Get(id)
+	if page == nil || page.rows[id%persistent.PageSize].nameLength == 0 {
+		return nil, nil
+	}
+	return page, &page.rows[id%persistent.PageSize]
+}
+
+func (t *identityTable) size() int                        { return t.rowCount }
+func (t *identityTable) findID(name string) uint32        { return t.names.Find(name, t.findName) }
+func (t *identityTable) nameIndex() *persistent.NameIndex { return &t.names }
+
+func (t *identityTable) findName(id uint32) string {
+	if page, row := t.findRow(id); row != nil {
+		return page.readName(row)
+	}
+	return ""
+}
+
+func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
+	page, row := t.findRow(id)
+	if row == nil {
+		return Identity{}, false
+	}
+	return Identity{
+		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
+		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id),
+		Enrolled: row.has(flagEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
+	}, true
+}
+
+// findEntity reports false if the identity is absent or blocked.
+func (t *identityTable) findEntity(id uint32) (policy.Entity, bool) {
+	_, row := t.findRow(id)
+	if row == nil {
+		return policy.Entity{}, false
+	}
+	return policy.Entity{ID: id, Attributes: t.attributes.findAttributes(row.attributeSet)}, !row.has(flagBlocked)
+}
+
+// findMessage returns a new message, or nil if id is absent.
+func (t *identityTable) findMessage(id uint32) *apiv1.Identity {
+	page, row := t.findRow(id)
+	if row == nil {
+		return nil
+	}
+	identity := &apiv1.Identity{
+		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
+		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
+		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex,
+	}
+	if row.has(flagEnrolled) {
+		identity.PublicKey = slices.Clone(row.publicKey[:])
+	}
+	return identity
+}
+
+// trueOrNil gives an optional flag its stored form, in which false is absent.
+func trueOrNil(value bool) *bool {
+	if value {
+		return new(true)
+	}
+	return nil
+}
+
+func (t *identityTable) findObject(id uint32) *apiv1.Object {
+	if identity := t.findMessage(id); identity != nil {
+		return NewObject(identity)
+	}
+	return nil
+}
+
+func (t *identityTable) allIDs() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for firstID, page := range t.pages.All() {
+			for offset := range page.rows {
+				if page.rows[offset].nameLength != 0 && !yield(firstID+uint32(offset)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func encodeFlags(identity *apiv1.Identity) (flags identityFlags) {
+	// In the order of the flag constants.
+	for bit, isSet := range [...]bool{len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), identity.Staff != nil, identity.SelfEnrolled} {
+		if isSet {
+			flags |= 1 << bit
+		}
+	}
+	return flags
+}
+
+func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
+	identity := body.(*apiv1.Identity)
+	var previous identityRow
+	if _, row := t.findRow(identity.Id); row != nil {
+		previous = *row
+	}
+	next := previous
+	next.flags, next.keyIndex = encodeFlags(identity), identity.KeyIndex
+	copy(next.publicKey[:], identity.PublicKey)
+	if !slices.Equal(t.attributes.findAttributes(previous.attributeSet), identity.Attributes) {
+		next.attributeSet = t.attributes.acquire(owner, identity.Attributes)
+		t.attributes.release(owner, previous.attributeSet)
+	}
+	isNew := previous.nameLength == 0
+	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) {
+		return false
+	}
+	page := t.pages.Edit(owner, identity.Id)
+	if isNew {
+		next.nameOffset, next.nameLength = uint16(len(page.names)), uint8(len(identity.Name))
+		page.names += identity.Name
+	}
+	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
+	t.staff.Set(owner, identity.Id, identity.Staff)
+	if isNew {
+		t.names.Insert(owner, identity.Name, identity.Id, t.findName)
+		t.rowCount++
+	}
+	return true
+}
+
+func (t *identityTable) replaceRow(row *identityRow, next identityRow) {
+	if row.isUsableAdmin() {
+		t.usableAdminCount--
+	}
+	if *row = next; row.isUsableAdmin() {
+		t.usableAdminCount++
+	}
+}
+
+func (t *identityTable) remove(owner persistent.Owner, id uint32) {
+	t.names.Delete(owner, t.findName(id), t.findName)
+	t.staff.Set(owner, id, nil)
+	page := t.pages.Edit(owner, id)
+	row := &page.rows[id%persistent.PageSize]
+	t.attributes.release(owner, row.attributeSet)
+	t.replaceRow(row, identityRow{})
+	t.rowCount--
+	if page.rows == [persistent.PageSize]identityRow{} {
+		t.pages.Delete(owner, id)
+	}
+}

@@ -1,0 +1,48 @@
+package persistent
+
+import "iter"
+
+// Vector maps sparse IDs to values. The zero value of T means absent.
+type Vector[T comparable] struct {
+	pages Pages[[PageSize]T]
+}
+
+// Get returns the value of id.
+func (v *Vector[T]) Get(id uint32) (value T) {
+	if page := v.pages.Get(id); page != nil {
+		value = page[id%PageSize]
+	}
+	return value
+}
+
+// Set stores the value of id. Storing the zero value deletes it.
+func (v *Vector[T]) Set(owner Owner, id uint32, value T) {
+	if v.Get(id) == value {
+		return
+	}
+	var zero T
+	page := v.pages.Edit(owner, id)
+	page[id%PageSize] = value
+	if value == zero && *page == [PageSize]T{} {
+		v.pages.Delete(owner, id)
+	}
+}
+
+// All yields the values in ascending order of ID.
+func (v *Vector[T]) All() iter.Seq[T] { return v.NotSharedWith(&Vector[T]{}) }
+
+// NotSharedWith yields the values that other does not hold under the same ID.
+// If one version derives from the other, the cost is proportional to the edits.
+func (v *Vector[T]) NotSharedWith(other *Vector[T]) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		var zero T
+		for firstID, page := range v.pages.NotSharedWith(&other.pages) {
+			otherPage := other.pages.Get(firstID)
+			for offset, value := range page {
+				if value != zero && (otherPage == nil || value != otherPage[offset]) && !yield(value) {
+					return
+				}
+			}
+		}
+	}
+}

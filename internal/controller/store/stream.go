@@ -1,0 +1,132 @@
+package store
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// A snapshot stream is streamMagic, then a frame for the SnapshotHeader and one
+// for each Object, in dependency order and then ID order. A frame is a uvarint
+// length, the message and its CRC-32C. Equal states give equal streams.
+const (
+	// The last byte is the format version.
+	streamMagic      = "holdfast-store\x00\x01"
+	streamBufferSize = 256 << 10
+	maxFrameSize     = 64 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendFrame(buffer []byte, value message) []byte {
+	size := value.SizeVT()
+	buffer = appendMessage(binary.AppendUvarint(buffer, uint64(size)), value, size)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-size:], castagnoli))
+}
+
+// WriteTo streams s in constant memory.
+func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
+	header := &apiv1.SnapshotHeader{Index: s.index, LastIds: s.lastIDs[:], Versions: s.versions[:], AccessVersion: s.accessVersion}
+	for _, kind := range dependencyOrder {
+		header.ObjectCount += uint64(s.Count(kind))
+	}
+	buffer := appendFrame([]byte(streamMagic), header)
+	flush := func() error {
+		written, err := writer.Write(buffer)
+		byteCount, buffer = byteCount+int64(written), buffer[:0]
+		return err
+	}
+	for _, kind := range dependencyOrder {
+		table := s.findTable(kind)
+		for id := range table.allIDs() {
+			if len(buffer) >= streamBufferSize {
+				if err := flush(); err != nil {
+					return byteCount, err
+				}
+			}
+			buffer = appendFrame(buffer, table.findObject(id))
+		}
+	}
+	err = flush()
+	return byteCount, err
+}
+
+type frameReader struct {
+	reader *bufio.Reader
+	buffer []byte
+}
+
+func (r *frameReader) readMessage(value message) error {
+	size, err := binary.ReadUvarint(r.reader)
+	if err != nil {
+		return err
+	}
+	if size > maxFrameSize {
+		return fmt.Errorf("frame size=%d exceeds limit=%d", size, maxFrameSize)
+	}
+	r.buffer = slices.Grow(r.buffer[:0], int(size)+crc32.Size)[:size+crc32.Size]
+	if _, err := io.ReadFull(r.reader, r.buffer); err != nil {
+		return err
+	}
+	if crc32.Checksum(r.buffer[:size], castagnoli) != binary.LittleEndian.Uint32(r.buffer[size:]) {
+		return errors.New("checksum mismatch")
+	}
+	return value.UnmarshalVT(r.buffer[:size])
+}
+
+// ReadSnapshot reads the output of WriteTo, which must extend to the end of reader.
+// It refuses a stream that is truncated or corrupt.
+func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
+	frames := &frameReader{reader: bufio.NewReaderSize(reader, streamBufferSize)}
+	magic := make([]byte, len(streamMagic))
+	if _, err := io.ReadFull(frames.reader, magic); err != nil {
+		return nil, fmt.Errorf("read snapshot format: %w", err)
+	}
+	if string(magic) != streamMagic {
+		return nil, fmt.Errorf("snapshot format is %q, expected %q", magic, streamMagic)
+	}
+	header := &apiv1.SnapshotHeader{}
+	if err := frames.readMessage(header); err != nil {
+		return nil, fmt.Errorf("read snapshot header: %w", err)
+	}
+	snapshot, owner := Empty(), persistent.NewOwner()
+	snapshot.index, snapshot.accessVersion = header.Index, header.AccessVersion
+	copy(snapshot.lastIDs[:], header.LastIds)
+	copy(snapshot.versions[:], header.Versions)
+	for ordinal := range header.ObjectCount {
+		object := &apiv1.Object{}
+		err := frames.readMessage(object)
+		if err == nil {
+			err = snapshot.loadObject(owner, object)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read snapshot object %d of %d: %w", ordinal+1, header.ObjectCount, err)
+		}
+	}
+	if _, err := frames.reader.ReadByte(); err == nil {
+		return nil, errors.New("snapshot has data after its last object")
+	} else if !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read end of snapshot: %w", err)
+	}
+	return snapshot, nil
+}
+
+func (s *Snapshot) loadObject(owner persistent.Owner, object *apiv1.Object) error {
+	if err := ValidateObject(object); err != nil {
+		return err
+	}
+	kind, body := UnwrapObject(object)
+	table := s.findTable(kind)
+	if id := body.GetId(); id == 0 || id > s.lastIDs[kind] || table.findName(id) != "" || body.GetName() != ObjectName(object) || table.findID(body.GetName()) != 0 {
+		return fmt.Errorf("%s %q with id=%d is a duplicate or contradicts the header", KindName(kind), body.GetName(), id)
+	}
+	_, err := s.storeBody(owner, kind, body)
+	return err
+}

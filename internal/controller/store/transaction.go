@@ -1,0 +1,212 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	// The bits of a log index from epochShift up hold the cluster epoch.
+	epochShift = 40
+	// A new epoch may have lost the log's tail, along with the IDs that it
+	// assigned. Each epoch therefore skips more IDs than a tail plausibly holds.
+	identityIDsPerEpoch = 1 << 24
+	otherIDsPerEpoch    = 1 << 20
+)
+
+// edit is a transaction in progress. Its embedded Snapshot is private until it succeeds.
+type edit struct {
+	*Snapshot
+	owner persistent.Owner
+	// base is the state before the transaction, at the transaction's index.
+	base        *Snapshot
+	transaction *apiv1.Transaction
+	result      *apiv1.TransactionResult
+	// touched may repeat an object.
+	touched []objectID
+	// deleted is indexed by kind.
+	deleted [kindCount]map[uint32]bool
+}
+
+type objectID struct {
+	kind apiv1.Kind
+	id   uint32
+}
+
+// advance returns a copy of s at index.
+func (s *Snapshot) advance(index uint64) *Snapshot {
+	next := *s
+	next.index = index
+	if index>>epochShift > s.index>>epochShift {
+		epochCount := index>>epochShift - s.index>>epochShift
+		for _, kind := range dependencyOrder {
+			skipCount := uint64(otherIDsPerEpoch)
+			if kind == apiv1.Kind_KIND_IDENTITY {
+				skipCount = identityIDsPerEpoch
+			}
+			next.lastIDs[kind] = uint32(min(uint64(s.lastIDs[kind])+epochCount*skipCount, math.MaxUint32))
+		}
+	}
+	return &next
+}
+
+// Apply returns the state after transaction, at index. It modifies neither s nor
+// transaction. Errors are *apierror.Error.
+func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
+	finished, err := s.runTransaction(index, transaction)
+	if err != nil {
+		return nil, nil, err
+	}
+	return finished.Snapshot, finished.result, nil
+}
+
+// DryRun returns the result that transaction would have, with its Changes.
+func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
+	finished, err := s.runTransaction(s.index+1, transaction)
+	if err != nil {
+		return nil, err
+	}
+	for _, object := range finished.touched {
+		change := &apiv1.Change{
+			Kind:   object.kind,
+			Before: s.findTable(object.kind).findObject(object.id),
+			After:  finished.findTable(object.kind).findObject(object.id),
+		}
+		change.Name = ObjectName(cmp.Or(change.Before, change.After))
+		finished.result.Changes = append(finished.result.Changes, change)
+	}
+	slices.SortStableFunc(finished.result.Changes, func(a, b *apiv1.Change) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name))
+	})
+	return finished.result, nil
+}
+
+func (s *Snapshot) runTransaction(index uint64, transaction *apiv1.Transaction) (*edit, error) {
+	if err := Validate(transaction); err != nil {
+		return nil, err
+	}
+	if err := s.checkExpectedIndex(transaction.ExpectedIndex); err != nil {
+		return nil, err
+	}
+	base := s.advance(index)
+	e := &edit{Snapshot: new(*base), owner: persistent.NewOwner(), base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
+	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.checkInvariants, e.checkAssertions} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	e.recordChanges()
+	return e, nil
+}
+
+func (s *Snapshot) checkExpectedIndex(expectedIndex uint64) error {
+	if expectedIndex == 0 {
+		return nil
+	}
+	if expectedIndex > s.index {
+		return apierror.New(apierror.Conflict, "expected_index=%d is greater than index=%d", expectedIndex, s.index)
+	}
+	for _, kind := range dependencyOrder {
+		if kind != apiv1.Kind_KIND_TERMINATOR_RECORD && s.versions[kind] > expectedIndex {
+			return apierror.New(apierror.Conflict, "an object of kind %s changed at index=%d, after expected_index=%d", KindName(kind), s.versions[kind], expectedIndex)
+		}
+	}
+	return nil
+}
+
+func (e *edit) checkInvariants() error {
+	if e.base.identities.usableAdminCount > 0 && e.identities.usableAdminCount == 0 {
+		return newInvalid("the transaction would leave no enrolled, unblocked admin identity")
+	}
+	if e.base.controllers.size() > 0 && e.controllers.size() == 0 {
+		return newInvalid("the transaction would remove the last controller")
+	}
+	for before := range e.base.routers.rows.NotSharedWith(&e.routers.rows) {
+		if after := e.routers.rows.Get(before.Id); !before.Transit || after == nil || after.Transit {
+			continue
+		}
+		for router := range e.routers.rows.All() {
+			if slices.Contains(router.UplinkIds, before.Id) {
+				return newInvalid("router %q must remain a transit router while it is an uplink of %q", before.Name, router.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// recordChanges deduplicates touched, and sets the counts and the versions.
+func (e *edit) recordChanges() {
+	slices.SortFunc(e.touched, func(a, b objectID) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id)) })
+	e.touched = slices.Compact(e.touched)
+	for _, object := range e.touched {
+		e.versions[object.kind] = e.index
+		switch {
+		case e.deleted[object.kind][object.id]:
+			e.result.DeletedCount++
+		case object.id > e.base.lastIDs[object.kind]:
+			e.result.CreatedCount++
+		default:
+			e.result.UpdatedCount++
+		}
+	}
+	if e.versions[apiv1.Kind_KIND_SERVICE] == e.index || e.versions[apiv1.Kind_KIND_POLICY] == e.index {
+		e.views = &policy.ViewCache{}
+	}
+	if !e.RevocationsSince(e.base).IsEmpty() {
+		e.accessVersion = e.index
+	}
+}
+
+// storeBody writes a body that is in stored form, and reports whether anything changed.
+func (s *Snapshot) storeBody(owner persistent.Owner, kind apiv1.Kind, body Body) (bool, error) {
+	isChanged := s.findTable(kind).putBody(owner, body)
+	// An unchanged policy is compiled too, because one of its names may have been deleted or recreated.
+	if value, isPolicy := body.(*apiv1.Policy); isPolicy {
+		rule, err := s.compileRule(value.Id, value)
+		if err != nil || !isChanged {
+			return false, err
+		}
+		s.rules.Remove(owner, rule.ID)
+		s.rules.Add(owner, rule)
+	}
+	return isChanged, nil
+}
+
+// write stores a body and accounts for it in the result.
+func (e *edit) write(kind apiv1.Kind, body Body) error {
+	isChanged, err := e.storeBody(e.owner, kind, body)
+	if isChanged {
+		e.touched = append(e.touched, objectID{kind, body.GetId()})
+	} else {
+		e.result.UnchangedCount++
+	}
+	return err
+}
+
+func newInvalid(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidArgument, format, arguments...)
+}
+
+// locateError prefixes the message of err with the object that caused it.
+func locateError(err error, source, kindName, name string) error {
+	if coded, ok := errors.AsType[*apierror.Error](err); ok {
+		prefix := fmt.Sprintf("%s %.*q: ", kindName, maxNameLength, name)
+		if source != "" {
+			prefix = source + ": " + prefix
+		}
+		return &apierror.Error{Code: coded.Code, Message: prefix + coded.Message}
+	}
+	return err
+}
+
+func locateObjectError(err error, object *apiv1.Object) error {
+	return locateError(err, object.GetSource(), KindName(ObjectKind(object)), ObjectName(object))
+}
