@@ -235,3 +235,10 @@ func (c *Conn) handleTimer() {
 		c.timer = nil
 	}
 }
+
+// IsClosed reports whether either end has closed the circuit.
+func (a *Attachment) IsClosed() bool {
+	a.conn.mutex.Lock()
+	defer a.conn.mutex.Unlock()
+	return a.detached
+}

@@ -202,7 +202,20 @@ func (c *Conn) endOutput(endFlags flags) {
 
 // Abort discards queued data and resets the stream, so that the peer cannot
 // take a truncated transfer for a complete one.
-func (c *Conn) Abort() { c.Fail(net.ErrClosed) }
+func (c *Conn) Abort() error {
+	c.Fail(net.ErrClosed)
+	return nil
+}
+
+// Err returns why the stream was reset, or nil if it is open or ended cleanly.
+func (c *Conn) Err() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.machine.receiver.finReceived && errors.Is(c.failure, errPeerClosed) {
+		return nil
+	}
+	return c.failure
+}
 
 // Fail is Abort with the cause that Read and Write report at this end.
 func (c *Conn) Fail(cause error) {

@@ -1,0 +1,126 @@
+package sdk
+
+import (
+	"cmp"
+	"context"
+	"hash/fnv"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+)
+
+const (
+	minDirectoryInterval = time.Second
+	maxDirectoryInterval = time.Minute
+	directoryTimeout     = 5 * time.Second
+)
+
+// directory resolves router names from the credentials. It asks a controller
+// only when a name is unknown or routers do not answer.
+type directory struct {
+	client  *Client
+	refresh sharedCall[struct{}]
+
+	// mutex is a leaf in every lock order.
+	mutex sync.Mutex
+	// interval doubles with each refresh that changes nothing.
+	interval    time.Duration
+	nextRefresh clock.Instant
+}
+
+// listRouters returns a new slice with at least one router, in order of preference.
+func (d *directory) listRouters(ctx context.Context) ([]pki.RouterAddress, error) {
+	return d.resolveNames(ctx, d.client.options.routers)
+}
+
+// resolveNames is listRouters for names. No names means all routers.
+func (d *directory) resolveNames(ctx context.Context, names []string) ([]pki.RouterAddress, error) {
+	routers := selectRouters(d.client.credentials.Load(), names)
+	if len(routers) > 0 {
+		if len(routers) < len(names) {
+			d.startRefresh()
+		}
+		return routers, nil
+	}
+	refresh := d.startRefresh()
+	if refresh != nil {
+		if _, err := refresh.wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if routers = selectRouters(d.client.credentials.Load(), names); len(routers) > 0 {
+		return routers, nil
+	}
+	if refresh != nil && len(names) > 0 {
+		return nil, apierror.New(apierror.NotFound, "none of the routers %q is online and permitted for identity %q", names, d.client.Name())
+	}
+	return nil, apierror.New(apierror.Unavailable, "identity %q knows the address of no permitted router", d.client.Name())
+}
+
+// selectRouters orders unnamed routers by rendezvous hashing, so that identities
+// spread evenly and a restarted host reuses its terminator records.
+func selectRouters(credentials *pki.Credentials, names []string) []pki.RouterAddress {
+	var routers []pki.RouterAddress
+	for _, name := range names {
+		index := slices.IndexFunc(credentials.Routers, func(router pki.RouterAddress) bool { return router.Name == name })
+		if index >= 0 && !slices.Contains(routers, credentials.Routers[index]) {
+			routers = append(routers, credentials.Routers[index])
+		}
+	}
+	if len(names) > 0 {
+		return routers
+	}
+	computeWeight := func(router pki.RouterAddress) uint64 {
+		hash := fnv.New64a()
+		_, _ = hash.Write([]byte(router.Name))
+		return wire.HashCircuit(uint64(credentials.ID), hash.Sum64())
+	}
+	return slices.SortedFunc(slices.Values(credentials.Routers), func(first, second pki.RouterAddress) int {
+		return cmp.Compare(computeWeight(first), computeWeight(second))
+	})
+}
+
+// startRefresh returns the running refresh, or nil if the last one is too recent.
+func (d *directory) startRefresh() *callResult[struct{}] {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.nextRefresh != 0 && clock.ReadProcessClock() < d.nextRefresh {
+		return nil
+	}
+	return d.refresh.start(func() (struct{}, error) {
+		changed, err := d.updateRouters()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if changed {
+			d.interval = 0
+		}
+		d.interval = min(max(2*d.interval, minDirectoryInterval), maxDirectoryInterval)
+		d.nextRefresh = clock.ReadProcessClock().Add(drawDuration(d.interval, 0.5, 1))
+		return struct{}{}, err
+	})
+}
+
+func (d *directory) updateRouters() (changed bool, err error) {
+	ctx, cancel := context.WithTimeout(d.client.lifetime, directoryTimeout)
+	defer cancel()
+	routers, err := d.fetchRouters(ctx)
+	if err != nil || len(routers) == 0 || slices.Equal(routers, d.client.credentials.Load().Routers) {
+		return false, err
+	}
+	err = d.client.renewal.updateCredentials(func(credentials *pki.Credentials) (*pki.Credentials, error) {
+		updated := *credentials
+		updated.Routers = routers
+		return &updated, nil
+	})
+	d.client.wakeBinders()
+	return true, err
+}
+
+func (d *directory) fetchRouters(context.Context) ([]pki.RouterAddress, error) {
+	return d.client.credentials.Load().Routers, nil
+}

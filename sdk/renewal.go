@@ -1,0 +1,107 @@
+package sdk
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	renewalRetryInterval = time.Minute
+	// A connection that presented a superseded certificate is replaced at a
+	// random time within reconnectWindow before that certificate expires.
+	reconnectWindow = 24 * time.Hour
+)
+
+// renewal keeps the certificate valid and the identity file current.
+type renewal struct {
+	client *Client
+	// updating serializes updateCredentials.
+	updating sync.Mutex
+
+	// mutex is a leaf in every lock order.
+	mutex       sync.Mutex
+	nextAttempt clock.Instant
+}
+
+// checkExpiry renews by cluster time, because a host may never log in.
+func (r *renewal) checkExpiry(through *connection, clusterTime time.Time) {
+	remaining := through.certificateExpiry.Sub(clusterTime)
+	switch {
+	case remaining > pki.RenewalWindow:
+	case r.holdsCurrentCertificate(through):
+		r.start(through)
+	case remaining < drawDuration(reconnectWindow, 0.5, 1):
+		through.frames.Close()
+	}
+}
+
+func (r *renewal) holdsCurrentCertificate(through *connection) bool {
+	return bytes.Equal(through.certificate, r.client.credentials.Load().Chain[0])
+}
+
+// start renews in the background. A router reports the certificate that it saw,
+// so a connection that predates the last renewal is ignored.
+func (r *renewal) start(through *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := clock.ReadProcessClock()
+	if !r.holdsCurrentCertificate(through) || (r.nextAttempt != 0 && now < r.nextAttempt) {
+		return
+	}
+	r.nextAttempt = now.Add(drawDuration(renewalRetryInterval, 0.5, 1))
+	go func() {
+		err := r.renew(through)
+		if err == nil {
+			r.client.options.logger.Info("renewed the certificate")
+		} else if r.client.lifetime.Err() == nil {
+			r.client.options.logger.Warn("certificate renewal failed", "error", err)
+		}
+	}()
+}
+
+func (r *renewal) renew(through *connection) error {
+	request := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Renew{Renew: &wirev1.RenewRequest{}}}
+	reply, err := through.request(r.client.lifetime, request, nil)
+	if err != nil {
+		return err
+	}
+	return r.updateCredentials(func(credentials *pki.Credentials) (*pki.Credentials, error) {
+		return credentials.WithChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
+	})
+}
+
+// updateCredentials applies change in memory and to the identity file. It
+// reads the file again, because other processes may share it. A file that
+// cannot be written, such as a read-only mount, is only logged.
+func (r *renewal) updateCredentials(change func(*pki.Credentials) (*pki.Credentials, error)) error {
+	r.updating.Lock()
+	defer r.updating.Unlock()
+	updated, err := change(r.client.credentials.Load())
+	if err != nil {
+		return err
+	}
+	r.client.credentials.Store(updated)
+	path := r.client.identityFile
+	if path == "" {
+		return nil
+	}
+	stored, err := pki.LoadCredentials(path)
+	if err == nil && !stored.Key.Equal(updated.Key) {
+		return nil
+	}
+	if err == nil {
+		stored, err = change(stored)
+	}
+	if err == nil {
+		err = stored.Save(path)
+	}
+	if err != nil {
+		r.client.options.logger.Warn("cannot update the identity file", "path", path, "error", err)
+	}
+	return nil
+}

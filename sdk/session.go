@@ -1,0 +1,186 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxBeaconAge lets a login use the beacon of the last keepalive, and so take one round trip.
+	maxBeaconAge = clientKeepalive + 2*time.Second
+	// A healthy controller renews its lease every second.
+	degradedLeaseAge = 5 * time.Second
+)
+
+// session holds the token. Its times count suspend, so a device that wakes
+// with an expired token logs in before it dials.
+type session struct {
+	client *Client
+	login  sharedCall[string]
+
+	// mutex is a leaf in every lock order.
+	mutex    sync.Mutex
+	token    string
+	expiry   clock.Instant
+	lifetime time.Duration
+	refresh  *time.Timer
+}
+
+// Reauthenticate discards the session and returns once it has a new one. Open
+// connections are unaffected, and concurrent dials wait for that one login.
+func (c *Client) Reauthenticate(ctx context.Context) error {
+	c.session.mutex.Lock()
+	c.session.token = ""
+	c.session.mutex.Unlock()
+	return c.Connect(ctx)
+}
+
+// getToken makes at most one login attempt, which concurrent callers share.
+func (s *session) getToken(ctx context.Context) (string, error) {
+	s.mutex.Lock()
+	current, expiry := s.token, s.expiry
+	s.mutex.Unlock()
+	if current != "" && (clock.System{}).Now() < expiry {
+		return current, nil
+	}
+	return s.login.start(s.logIn).wait(ctx)
+}
+
+// discardIfRefused forgets sessionToken if err says that the controller cannot
+// verify it, and reports whether it does.
+func (s *session) discardIfRefused(sessionToken string, err error) bool {
+	if !errors.Is(err, apierror.Unauthenticated) && !errors.Is(err, apierror.UnknownKey) {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.token == sessionToken {
+		s.token = ""
+	}
+	return true
+}
+
+// useToken calls operation with a token and the ingress connection. If the
+// token is refused, it calls it once more with a new one.
+func (s *session) useToken(ctx context.Context, operation func(through *connection, sessionToken string) error) error {
+	for isRepeat := false; ; isRepeat = true {
+		sessionToken, err := s.getToken(ctx)
+		if err != nil {
+			return err
+		}
+		through, err := s.client.ingress.getConnection(ctx)
+		if err != nil {
+			return err
+		}
+		if err = operation(through, sessionToken); !s.discardIfRefused(sessionToken, err) || isRepeat {
+			return err
+		}
+	}
+}
+
+func (s *session) logIn() (string, error) {
+	start := clock.System{}.Now()
+	reply, err := s.requestLogin()
+	lifetime := time.Duration(reply.GetLifetimeMs()) * time.Millisecond
+	elapsed := clock.System{}.Now().Sub(start)
+	if observer := s.client.options.onLogin; observer != nil {
+		observer(Login{Elapsed: elapsed, Err: err, Token: reply.GetToken(), Lifetime: lifetime, Index: reply.GetIndex()})
+	}
+	now := clock.System{}.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		// Once the token has expired, the next caller logs in.
+		if now < s.expiry {
+			s.scheduleRefresh(drawDuration(s.lifetime, 0.01, 0.04))
+		}
+		return "", err
+	}
+	s.token, s.expiry, s.lifetime = reply.Token, now.Add(lifetime-lifetime/100), lifetime
+	s.scheduleRefresh(computeRefreshDelay(reply))
+	return reply.Token, nil
+}
+
+// computeRefreshDelay returns 50 to 80% of the token's lifetime. If the issuer
+// has no quorum, the refresh comes no later than a uniform time at 70 to 95% of
+// its lease, so that the last token outlasts the lease by as much as possible.
+func computeRefreshDelay(reply *wirev1.LoginReply) time.Duration {
+	delay := drawDuration(time.Duration(reply.LifetimeMs)*time.Millisecond, 0.5, 0.8)
+	age := time.Duration(reply.LeaseAgeMs) * time.Millisecond
+	limit := time.Duration(reply.LeaseLimitMs) * time.Millisecond
+	if age >= min(degradedLeaseAge, limit*2/5) && age < limit*7/10 {
+		delay = min(delay, drawDuration(limit, 0.7, 0.95)-age)
+	}
+	return delay
+}
+
+// scheduleRefresh requires mutex.
+func (s *session) scheduleRefresh(delay time.Duration) {
+	delay = max(delay, minRetryDelay)
+	switch {
+	case s.client.lifetime.Err() != nil:
+	case s.refresh == nil:
+		s.refresh = time.AfterFunc(delay, func() { s.login.start(s.logIn) })
+	default:
+		s.refresh.Reset(delay)
+	}
+}
+
+func (s *session) stopRefresh() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.refresh != nil {
+		s.refresh.Stop()
+	}
+}
+
+func (s *session) requestLogin() (*wirev1.LoginReply, error) {
+	ctx := s.client.lifetime
+	var idToken string
+	if source := s.client.options.idTokenSource; source != nil {
+		var err error
+		if idToken, err = source(ctx); err != nil {
+			return nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err)
+		}
+	}
+	through, err := s.client.ingress.getConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := s.sendLogin(through, idToken, maxBeaconAge)
+	if errors.Is(err, apierror.Unauthenticated) || errors.Is(err, apierror.UnknownKey) {
+		// The cached beacon may be the cause.
+		reply, err = s.sendLogin(through, idToken, 0)
+	}
+	if reply.GetRenewCertificate() {
+		s.client.renewal.start(through)
+	}
+	return reply, err
+}
+
+func (s *session) sendLogin(through *connection, idToken string, beaconAge time.Duration) (*wirev1.LoginReply, error) {
+	ctx, credentials := s.client.lifetime, s.client.credentials.Load()
+	beacon, err := through.getBeacon(ctx, beaconAge)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := through.request(ctx, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: &wirev1.LoginRequest{
+		Beacon:    beacon,
+		Signature: token.SignLogin(credentials.Key, credentials.ClusterID, through.routerID, beacon),
+		IdToken:   idToken,
+	}}}, through.retired)
+	if err != nil {
+		return nil, err
+	}
+	if reply.GetLogin().GetToken() == "" {
+		return nil, apierror.New(apierror.Internal, "router %q answered a login with no token", through.routerName)
+	}
+	return reply.GetLogin(), nil
+}
