@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -28,7 +29,7 @@ const flushInterval = 10 * time.Second
 // Recorder writes one process's records to a file of its own, so the death of
 // another process cannot damage it. It is safe for concurrent use.
 type Recorder struct {
-	start   time.Time
+	start   atomic.Pointer[time.Time]
 	file    *os.File
 	encoder *zstd.Encoder
 	stop    chan struct{}
@@ -56,19 +57,25 @@ func NewRecorder(directory, name string, start time.Time) (*Recorder, error) {
 	if _, err := file.WriteString(fileHeader); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	// The monotonic reading keeps Now steady if the wall clock is adjusted.
-	now := time.Now()
 	recorder := &Recorder{
-		start: now.Add(start.Sub(now)), file: file, encoder: encoder,
+		file: file, encoder: encoder,
 		stop: make(chan struct{}), stopped: make(chan error, 1),
 		pending: map[reflect.Type]reflect.Value{},
 	}
+	recorder.SetStart(start)
 	go func() { recorder.stopped <- recorder.flushUntilStopped() }()
 	return recorder, nil
 }
 
+// SetStart moves the start of the run, for a run that starts when its set-up ends.
+func (r *Recorder) SetStart(start time.Time) {
+	// The monotonic reading keeps Now steady if the wall clock is adjusted.
+	now := time.Now()
+	r.start.Store(new(now.Add(start.Sub(now))))
+}
+
 // Now returns the time since the start of the run.
-func (r *Recorder) Now() time.Duration { return time.Since(r.start) }
+func (r *Recorder) Now() time.Duration { return time.Since(*r.start.Load()) }
 
 // Append records a value whose slices the caller no longer changes. It does no
 // I/O. After Close it has no effect.

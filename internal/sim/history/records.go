@@ -24,7 +24,7 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 // Record is the set of types that a Recorder accepts.
 type Record interface {
 	Run | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
-		RouterRestart | Ownership | OwnershipViolation | ProcessSample
+		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident
 }
 
 // History is the union of the records of all processes, in no particular order.
@@ -43,6 +43,7 @@ type History struct {
 	Ownerships          []Ownership
 	OwnershipViolations []OwnershipViolation
 	ProcessSamples      []ProcessSample
+	Incidents           []Incident
 
 	// FileCount counts the files that were loaded.
 	FileCount int
@@ -292,6 +293,15 @@ type ProcessSample struct {
 	// Controller is 0 for a worker process.
 	Controller ids.Controller
 	RSSBytes   uint64
+	// PeakRSSBytes is the greatest RSS since the process started.
+	PeakRSSBytes uint64
 	// CPU is cumulative since the process started.
 	CPU time.Duration `history:"coarse"`
+}
+
+// Incident is something that the scenario did not call for, such as the crash
+// of a node. It fails the run.
+type Incident struct {
+	At          time.Duration
+	Description string
 }

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
+)
+
+// OwnershipAuditor checks the events of one start of one ingress against its
+// own record of each circuit's owner. The zero value is ready to use. It is not
+// safe for concurrent use.
+type OwnershipAuditor struct {
+	circuits map[uint64]auditedCircuit
+	// routed has a bit for each sequence that ever had an owner.
+	routed       []uint64
+	highestEpoch ids.Epoch
+	// takeoverEpoch is the epoch of the last takeover.
+	takeoverEpoch ids.Epoch
+	// unconfirmed lists, in order of delegation, the circuits that each successor has yet to acknowledge.
+	unconfirmed map[ids.Controller][]delegation
+}
+
+type auditedCircuit struct {
+	epoch ids.Epoch
+	owner ids.Controller
+	// confirmedOwner is the last owner that acknowledged the circuit.
+	confirmedOwner ids.Controller
+}
+
+type delegation struct {
+	sequence uint64
+	epoch    ids.Epoch
+}
+
+// Audit returns an error if event contradicts the earlier ones. It calls
+// addLive whenever a controller's count of confirmed circuits changes.
+func (a *OwnershipAuditor) Audit(event ownership.Event, addLive func(ids.Controller, int32)) error {
+	if a.circuits == nil {
+		a.circuits, a.unconfirmed = map[uint64]auditedCircuit{}, map[ids.Controller][]delegation{}
+	}
+	sequence := event.Circuit.Sequence
+	circuit, live := a.circuits[sequence]
+	isOwner := live && circuit.owner == event.Controller && circuit.epoch == event.Epoch
+	var problem string
+	switch event.Kind {
+	case ownership.EventDialAccepted:
+		if a.markRouted(sequence) {
+			problem = "accepted a second route from"
+			break
+		}
+		a.highestEpoch = max(a.highestEpoch, event.Epoch)
+		a.circuits[sequence] = auditedCircuit{event.Epoch, event.Controller, event.Controller}
+		addLive(event.Controller, 1)
+	case ownership.EventTakeoverStarted:
+		if event.Epoch <= a.highestEpoch {
+			problem = "reused an epoch for a takeover by"
+		}
+		a.highestEpoch, a.takeoverEpoch = max(a.highestEpoch, event.Epoch), event.Epoch
+		delete(a.unconfirmed, event.Previous)
+	case ownership.EventOwnerChanged:
+		if !live || event.Epoch <= circuit.epoch {
+			problem = "was delegated without a greater epoch to"
+			break
+		}
+		a.highestEpoch = max(a.highestEpoch, event.Epoch)
+		a.circuits[sequence] = auditedCircuit{event.Epoch, event.Controller, circuit.confirmedOwner}
+		if event.Epoch == a.takeoverEpoch {
+			a.unconfirmed[event.Controller] = append(a.unconfirmed[event.Controller], delegation{sequence, event.Epoch})
+		}
+	case ownership.EventTakeoverAcknowledged:
+		a.confirmCircuits(event.Controller, event.Count, addLive)
+	case ownership.EventCommandObeyed:
+		if !isOwner {
+			problem = "obeyed"
+		}
+	case ownership.EventCommandRejected:
+		if isOwner {
+			problem = "rejected a command from"
+		}
+	case ownership.EventPathSwitched, ownership.EventClosed:
+		if !isOwner {
+			problem = "changed, without a takeover, to"
+		}
+		if live && event.Kind == ownership.EventClosed {
+			delete(a.circuits, sequence)
+			addLive(circuit.confirmedOwner, -1)
+		}
+	}
+	if problem == "" {
+		return nil
+	}
+	return fmt.Errorf("circuit %s with owner=%d epoch=%d %s controller %d at epoch %d",
+		event.Circuit, circuit.owner, circuit.epoch, problem, event.Controller, event.Epoch)
+}
+
+// markRouted reports whether sequence was already marked.
+func (a *OwnershipAuditor) markRouted(sequence uint64) bool {
+	word, bit := sequence/64, uint64(1)<<(sequence%64)
+	for uint64(len(a.routed)) <= word {
+		a.routed = append(a.routed, 0)
+	}
+	marked := a.routed[word]&bit != 0
+	a.routed[word] |= bit
+	return marked
+}
+
+func (a *OwnershipAuditor) confirmCircuits(successor ids.Controller, count int, addLive func(ids.Controller, int32)) {
+	queue := a.unconfirmed[successor]
+	for ; count > 0 && len(queue) > 0; queue = queue[1:] {
+		circuit, live := a.circuits[queue[0].sequence]
+		if !live || circuit.epoch != queue[0].epoch {
+			continue
+		}
+		addLive(circuit.confirmedOwner, -1)
+		addLive(successor, 1)
+		circuit.confirmedOwner = successor
+		a.circuits[queue[0].sequence] = circuit
+		count--
+	}
+	a.unconfirmed[successor] = queue
+}

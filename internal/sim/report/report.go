@@ -1,0 +1,149 @@
+// Package report turns a history into verdicts, figures and plots.
+package report
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/check"
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+)
+
+// formatVersion changes when a field of report.json changes its meaning.
+const formatVersion = 1
+
+// A run is void beyond either of these.
+const (
+	maxIneligibleShare = 0.005
+	maxGeneratorLag    = 10 * time.Millisecond
+)
+
+// Report is report.json. A null figure falls on a failure, or had no sample.
+type Report struct {
+	Version  int     `json:"version"`
+	Scenario string  `json:"scenario"`
+	Seed     uint64  `json:"seed"`
+	Scale    float64 `json:"scale"`
+	// Failures lists why the run did not pass, apart from VoidReasons.
+	Failures    []string       `json:"failures"`
+	Void        bool           `json:"void"`
+	VoidReasons []string       `json:"void_reasons"`
+	Checks      []check.Result `json:"checks"`
+	Targets     []Target       `json:"targets"`
+
+	Windows           map[string]Window  `json:"windows"`
+	Total             Window             `json:"total"`
+	Throughput        []ThroughputWindow `json:"throughput"`
+	RepairGap         RepairGap          `json:"repair_gap"`
+	Takeover          Takeover           `json:"takeover"`
+	Takeovers         []Takeover         `json:"takeovers"`
+	RouterRestart     Distribution       `json:"router_restart"`
+	Refusal           Distribution       `json:"refusal"`
+	Survivor          *Survivor          `json:"lone_survivor"`
+	Recovery          *Recovery          `json:"recovery"`
+	GeneratorLagP99Ms float64            `json:"generator_lag_p99_ms"`
+
+	analysis *check.Analysis
+}
+
+// Build judges and measures recorded.
+func Build(recorded *history.History) *Report {
+	run, analysis := recorded.Run(), check.Analyze(recorded)
+	result := &Report{
+		Version: formatVersion, Scenario: run.Scenario, Seed: run.Seed, Scale: run.Scale,
+		Failures: []string{}, VoidReasons: []string{}, Checks: analysis.RunChecks(),
+		Windows: map[string]Window{}, Total: measureWindow(recorded, 0, history.Forever),
+		Throughput: measureThroughput(analysis), RepairGap: measureRepairGap(analysis), Takeovers: measureTakeovers(analysis),
+		RouterRestart: measureRouterRestarts(analysis), Refusal: measureRefusals(analysis),
+		Survivor: measureSurvivor(analysis), Recovery: measureRecovery(analysis), analysis: analysis,
+	}
+	for _, window := range run.Windows {
+		result.Windows[window.Name] = measureWindow(recorded, window.Start, window.End)
+	}
+	if len(result.Takeovers) > 0 {
+		result.Takeover = result.Takeovers[0]
+	}
+	result.Targets = result.compareTargets()
+	result.findVoidReasons()
+	result.findFailures()
+	return result
+}
+
+func (r *Report) findVoidReasons() {
+	recorded := r.analysis.History
+	addReason := func(format string, arguments ...any) {
+		r.Void, r.VoidReasons = true, append(r.VoidReasons, fmt.Sprintf(format, arguments...))
+	}
+	var lags []time.Duration
+	for _, connect := range recorded.Connects {
+		if connect.Start >= 0 {
+			lags = append(lags, connect.Lag)
+		}
+	}
+	if lag := newDistribution(lags).P99Ms; lag != nil {
+		r.GeneratorLagP99Ms = *lag
+	}
+	if r.GeneratorLagP99Ms > toMilliseconds(maxGeneratorLag) {
+		addReason("the generator's p99 lag is %.1f ms, limit=%s", r.GeneratorLagP99Ms, maxGeneratorLag)
+	}
+	ineligible, attempted := r.Total.Warm.Ineligible+r.Total.Cold.Ineligible, r.Total.Warm.Attempted+r.Total.Cold.Attempted
+	if float64(ineligible) > maxIneligibleShare*float64(attempted) {
+		addReason("%d of %d connects were ineligible, limit=%.1f%%", ineligible, attempted, 100*maxIneligibleShare)
+	}
+	if expected := recorded.Run().FileCount; expected > 0 && recorded.FileCount != expected {
+		addReason("found %d history files, expected %d", recorded.FileCount, expected)
+	}
+	for _, path := range recorded.Truncated {
+		addReason("history file %s is truncated", path)
+	}
+}
+
+func (r *Report) findFailures() {
+	for _, result := range r.Checks {
+		if result.Status == check.Fail {
+			r.Failures = append(r.Failures, "check "+result.Name+" failed")
+		}
+	}
+	for _, name := range r.analysis.Run().RequiredChecks {
+		if !slices.ContainsFunc(r.Checks, func(result check.Result) bool { return result.Name == name && result.Status != check.NotRun }) {
+			r.Failures = append(r.Failures, "required check "+name+" did not run")
+		}
+	}
+	for _, incident := range r.analysis.Incidents {
+		r.Failures = append(r.Failures, fmt.Sprintf("at %s: %s", incident.At.Round(time.Millisecond), incident.Description))
+	}
+}
+
+// Passed reports whether the run is valid, no check failed and every required
+// check ran. A missed target does not fail a run.
+func (r *Report) Passed() bool { return !r.Void && len(r.Failures) == 0 }
+
+// Save writes report.json, report.html and latency.svg to directory.
+func (r *Report) Save(directory string) error {
+	encoded, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	charts := r.buildCharts()
+	var page, plot bytes.Buffer
+	if err := templates.ExecuteTemplate(&page, "report.html.tmpl", pageData{r, charts}); err != nil {
+		return err
+	}
+	if err := templates.ExecuteTemplate(&plot, "chart.svg.tmpl", charts[0]); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	for name, content := range map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes()} {
+		if err := os.WriteFile(filepath.Join(directory, name), content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
