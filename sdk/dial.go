@@ -80,7 +80,7 @@ func (d *dialer) establish(ctx context.Context, search *circuitSearch, hasEarlyD
 			return err
 		}
 		// One more circuit tells a dead egress from a dead host.
-		if !hasEarlyData && (attemptCount > 1 || !errors.Is(err, errUnanswered)) {
+		if !hasEarlyData && attemptCount > 1 {
 			return err
 		}
 		if !isTransient(err) || outage.isFinal(err) {

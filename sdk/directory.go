@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"hash/fnv"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -47,7 +49,7 @@ func (d *directory) resolveNames(ctx context.Context, names []string) ([]pki.Rou
 		}
 		return routers, nil
 	}
-	refresh := d.startRefresh()
+	refresh := d.startRefresh(names...)
 	if refresh != nil {
 		if _, err := refresh.wait(ctx); err != nil {
 			return nil, err
@@ -86,14 +88,15 @@ func selectRouters(credentials *pki.Credentials, names []string) []pki.RouterAdd
 }
 
 // startRefresh returns the running refresh, or nil if the last one is too recent.
-func (d *directory) startRefresh() *callResult[struct{}] {
+// It asks for the configured routers and for names.
+func (d *directory) startRefresh(names ...string) *callResult[struct{}] {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.nextRefresh != 0 && clock.ReadProcessClock() < d.nextRefresh {
 		return nil
 	}
 	return d.refresh.start(func() (struct{}, error) {
-		changed, err := d.updateRouters()
+		changed, err := d.updateRouters(names)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if changed {
@@ -105,22 +108,29 @@ func (d *directory) startRefresh() *callResult[struct{}] {
 	})
 }
 
-func (d *directory) updateRouters() (changed bool, err error) {
+func (d *directory) updateRouters(names []string) (changed bool, err error) {
+	held, options := d.client.credentials.Load(), &d.client.options
+	if len(held.Controllers) == 0 && options.controller == "" {
+		return false, nil
+	}
+	api, err := client.New(held, client.Options{Controller: options.controller, Network: options.network})
+	if err != nil {
+		return false, err
+	}
+	defer api.Close()
 	ctx, cancel := context.WithTimeout(d.client.lifetime, directoryTimeout)
 	defer cancel()
-	routers, err := d.fetchRouters(ctx)
-	if err != nil || len(routers) == 0 || slices.Equal(routers, d.client.credentials.Load().Routers) {
+	fetched, err := api.RefreshDirectory(ctx, slices.Concat(options.routers, names)...)
+	if err != nil || reflect.DeepEqual(fetched, held) {
 		return false, err
 	}
 	err = d.client.renewal.updateCredentials(func(credentials *pki.Credentials) (*pki.Credentials, error) {
 		updated := *credentials
-		updated.Routers = routers
+		updated.Routers, updated.Controllers = fetched.Routers, fetched.Controllers
+		updated.Roots = pki.MergeDER(credentials.Roots, fetched.Roots)
+		updated.RevokedIssuers = pki.MergeDER(credentials.RevokedIssuers, fetched.RevokedIssuers)
 		return &updated, nil
 	})
 	d.client.wakeBinders()
 	return true, err
-}
-
-func (d *directory) fetchRouters(context.Context) ([]pki.RouterAddress, error) {
-	return d.client.credentials.Load().Routers, nil
 }

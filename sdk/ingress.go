@@ -2,7 +2,9 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,8 +16,9 @@ const (
 	// connectStagger is how long a router may take before the next is tried beside it.
 	connectStagger = 300 * time.Millisecond
 	// The background reconnect spreads the clients of a failed router over reconnectJitter.
-	reconnectJitter   = time.Second
-	maxReconnectDelay = 15 * time.Second
+	reconnectJitter     = time.Second
+	maxReconnectDelay   = 15 * time.Second
+	maxForbiddenRouters = 8
 )
 
 // ingress holds the connection that carries logins, lookups and dials.
@@ -80,7 +83,7 @@ func (i *ingress) getConnection(ctx context.Context) (*connection, error) {
 		if current := i.load(); current != nil {
 			return current, nil
 		}
-		next, err := i.connectToBest("")
+		next, err := i.connectToBest(i.client.lifetime)
 		if current := i.load(); current != nil {
 			return current, nil
 		}
@@ -89,6 +92,32 @@ func (i *ingress) getConnection(ctx context.Context) (*connection, error) {
 		}
 		return next, i.adopt(next)
 	}).wait(ctx)
+}
+
+// useConnection calls operation with the ingress connection, and with other
+// routers for as long as policy forbids the identity to use the one it tried.
+func (i *ingress) useConnection(ctx context.Context, operation func(through *connection) error) error {
+	var forbidden []string
+	for {
+		through, err := i.getConnection(ctx)
+		if err != nil {
+			return err
+		}
+		err = operation(through)
+		if forbidden = append(forbidden, through.routerName); !isRouterDenial(err) || len(forbidden) >= maxForbiddenRouters {
+			return err
+		}
+		next, connectErr := i.connectToBest(ctx, forbidden...)
+		if connectErr != nil || i.adopt(next) != nil {
+			return err
+		}
+	}
+}
+
+// isRouterDenial recognizes a denial by the policy action that its message names.
+func isRouterDenial(err error) bool {
+	coded, ok := errors.AsType[*apierror.Error](err)
+	return ok && coded.Code == apierror.PermissionDenied && strings.HasPrefix(coded.Message, "no use_router policy")
 }
 
 func (i *ingress) adopt(next *connection) error {
@@ -118,7 +147,7 @@ func (i *ingress) replace(old *connection) {
 		return
 	}
 	i.replacement.start(func() (*connection, error) {
-		next, err := i.connectToBest(old.routerName)
+		next, err := i.connectToBest(i.client.lifetime, old.routerName)
 		if err != nil || i.load() != old || !old.isImpaired() {
 			return nil, err
 		}
@@ -162,8 +191,8 @@ func (i *ingress) reconnect() {
 }
 
 // listCandidates returns the routers other than excluded, in the order in which to try them.
-func (i *ingress) listCandidates(excluded string) ([]pki.RouterAddress, error) {
-	routers, err := i.client.directory.listRouters(i.client.lifetime)
+func (i *ingress) listCandidates(ctx context.Context, excluded []string) ([]pki.RouterAddress, error) {
+	routers, err := i.client.directory.listRouters(ctx)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	getRank := func(router pki.RouterAddress) int {
@@ -176,13 +205,13 @@ func (i *ingress) listCandidates(excluded string) ([]pki.RouterAddress, error) {
 		return 0
 	}
 	slices.SortStableFunc(routers, func(first, second pki.RouterAddress) int { return getRank(first) - getRank(second) })
-	return slices.DeleteFunc(routers, func(router pki.RouterAddress) bool { return router.Name == excluded }), err
+	return slices.DeleteFunc(routers, func(router pki.RouterAddress) bool { return slices.Contains(excluded, router.Name) }), err
 }
 
 // connectToBest returns the first connection to a router that is not impaired,
 // or else to any router. The connections that it does not return close when idle.
-func (i *ingress) connectToBest(excluded string) (*connection, error) {
-	routers, err := i.listCandidates(excluded)
+func (i *ingress) connectToBest(ctx context.Context, excluded ...string) (*connection, error) {
+	routers, err := i.listCandidates(ctx, excluded)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +227,7 @@ func (i *ingress) connectToBest(excluded string) (*connection, error) {
 	for pendingCount := 0; len(routers) > 0 || pendingCount > 0; {
 		if len(routers) > 0 {
 			go func(router pki.RouterAddress) {
-				connection, err := i.client.pool.getConnection(i.client.lifetime, router)
+				connection, err := i.client.pool.getConnection(ctx, router)
 				outcomes <- outcome{connection, err}
 			}(routers[0])
 			routers, pendingCount = routers[1:], pendingCount+1
@@ -209,8 +238,8 @@ func (i *ingress) connectToBest(excluded string) (*connection, error) {
 		case result := <-outcomes:
 			pendingCount--
 			switch {
-			case i.client.lifetime.Err() != nil:
-				return nil, ErrClosed
+			case i.client.checkActive(ctx) != nil:
+				return nil, i.client.checkActive(ctx)
 			case result.err != nil:
 				err = result.err
 			case !result.connection.isImpaired():

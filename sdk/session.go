@@ -56,7 +56,7 @@ func (s *session) getToken(ctx context.Context) (string, error) {
 // discardIfRefused forgets sessionToken if err says that the controller cannot
 // verify it, and reports whether it does.
 func (s *session) discardIfRefused(sessionToken string, err error) bool {
-	if !errors.Is(err, apierror.Unauthenticated) && !errors.Is(err, apierror.UnknownKey) {
+	if !isProofRefusal(err) {
 		return false
 	}
 	s.mutex.Lock()
@@ -75,11 +75,8 @@ func (s *session) useToken(ctx context.Context, operation func(through *connecti
 		if err != nil {
 			return err
 		}
-		through, err := s.client.ingress.getConnection(ctx)
-		if err != nil {
-			return err
-		}
-		if err = operation(through, sessionToken); !s.discardIfRefused(sessionToken, err) || isRepeat {
+		err = s.client.ingress.useConnection(ctx, func(through *connection) error { return operation(through, sessionToken) })
+		if !s.discardIfRefused(sessionToken, err) || isRepeat {
 			return err
 		}
 	}
@@ -150,19 +147,23 @@ func (s *session) requestLogin() (*wirev1.LoginReply, error) {
 			return nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err)
 		}
 	}
-	through, err := s.client.ingress.getConnection(ctx)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := s.sendLogin(through, idToken, maxBeaconAge)
-	if errors.Is(err, apierror.Unauthenticated) || errors.Is(err, apierror.UnknownKey) {
-		// The cached beacon may be the cause.
-		reply, err = s.sendLogin(through, idToken, 0)
-	}
-	if reply.GetRenewCertificate() {
-		s.client.renewal.start(through)
-	}
+	var reply *wirev1.LoginReply
+	err := s.client.ingress.useConnection(ctx, func(through *connection) (err error) {
+		if reply, err = s.sendLogin(through, idToken, maxBeaconAge); isProofRefusal(err) {
+			// The cached beacon may be the cause.
+			reply, err = s.sendLogin(through, idToken, 0)
+		}
+		if reply.GetRenewCertificate() {
+			s.client.renewal.start(through)
+		}
+		return err
+	})
 	return reply, err
+}
+
+// isProofRefusal reports whether a controller could not verify a token or a beacon.
+func isProofRefusal(err error) bool {
+	return errors.Is(err, apierror.Unauthenticated) || errors.Is(err, apierror.UnknownKey)
 }
 
 func (s *session) sendLogin(through *connection, idToken string, beaconAge time.Duration) (*wirev1.LoginReply, error) {
