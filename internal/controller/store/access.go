@@ -103,7 +103,7 @@ func (s *Snapshot) compileSelector(kind apiv1.Kind, selector *apiv1.Selector) (p
 	for _, name := range selector.GetNames() {
 		id, err := s.resolveName(kind, name)
 		if err != nil {
-			return compiled, err
+			return compiled, selectorError{err, selector.Source}
 		}
 		compiled.IDs = append(compiled.IDs, id)
 	}

@@ -24,6 +24,8 @@ type Identity struct {
 	KeyIndex                 uint64
 	Enrolled, Admin, Blocked bool
 	Staff                    *apiv1.Staff
+	// UnblockedIndex is the log index at which a block was last lifted, or 0.
+	UnblockedIndex uint64
 }
 
 // HasKey reports whether publicKey is the identity's committed key.
@@ -40,7 +42,6 @@ const (
 	flagEnrolled identityFlags = 1 << iota
 	flagAdmin
 	flagBlocked
-	flagStaff
 	flagSelfEnrolled
 )
 
@@ -77,6 +78,7 @@ type identityTable struct {
 	names            persistent.NameIndex
 	attributes       attributeSets
 	staff            persistent.Vector[*apiv1.Staff]
+	unblockedIndexes persistent.Vector[uint64]
 	rowCount         int
 	usableAdminCount int
 }
@@ -108,12 +110,12 @@ func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
 	}
 	return Identity{
 		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
-		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id),
+		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedIndex: t.unblockedIndexes.Get(id),
 		Enrolled: row.has(flagEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
 	}, true
 }
 
-// findEntity reports false if the identity is absent or blocked.
+// findEntity returns ID 0 if the identity is absent, and false if it is absent or blocked.
 func (t *identityTable) findEntity(id uint32) (policy.Entity, bool) {
 	_, row := t.findRow(id)
 	if row == nil {
@@ -131,7 +133,7 @@ func (t *identityTable) findMessage(id uint32) *apiv1.Identity {
 	identity := &apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
-		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex,
+		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, UnblockedIndex: t.unblockedIndexes.Get(id),
 	}
 	if row.has(flagEnrolled) {
 		identity.PublicKey = slices.Clone(row.publicKey[:])
@@ -168,7 +170,7 @@ func (t *identityTable) allIDs() iter.Seq[uint32] {
 
 func encodeFlags(identity *apiv1.Identity) (flags identityFlags) {
 	// In the order of the flag constants.
-	for bit, isSet := range [...]bool{len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), identity.Staff != nil, identity.SelfEnrolled} {
+	for bit, isSet := range [...]bool{len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), identity.SelfEnrolled} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -190,7 +192,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 		t.attributes.release(owner, previous.attributeSet)
 	}
 	isNew := previous.nameLength == 0
-	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) {
+	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.unblockedIndexes.Get(identity.Id) == identity.UnblockedIndex {
 		return false
 	}
 	page := t.pages.Edit(owner, identity.Id)
@@ -200,6 +202,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	}
 	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
 	t.staff.Set(owner, identity.Id, identity.Staff)
+	t.unblockedIndexes.Set(owner, identity.Id, identity.UnblockedIndex)
 	if isNew {
 		t.names.Insert(owner, identity.Name, identity.Id, t.findName)
 		t.rowCount++
@@ -219,6 +222,7 @@ func (t *identityTable) replaceRow(row *identityRow, next identityRow) {
 func (t *identityTable) remove(owner persistent.Owner, id uint32) {
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.staff.Set(owner, id, nil)
+	t.unblockedIndexes.Set(owner, id, 0)
 	page := t.pages.Edit(owner, id)
 	row := &page.rows[id%persistent.PageSize]
 	t.attributes.release(owner, row.attributeSet)

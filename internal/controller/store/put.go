@@ -75,6 +75,7 @@ func (e *edit) putObject(object *apiv1.Object) error {
 	case *apiv1.Policy:
 		body.Id = id
 		for _, selector := range []*apiv1.Selector{body.Identities, targetSelector(body)} {
+			selector.Source = ""
 			selector.Names, selector.AnyOf, selector.AllOf = sortUnique(selector.Names), sortUnique(selector.AnyOf), sortUnique(selector.AllOf)
 		}
 	case *apiv1.Router:
@@ -136,9 +137,19 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	if stored == nil {
 		stored = &apiv1.Identity{}
 	}
+	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
+	if stored.SelfEnrolled && stored.Staff == nil && !stored.GetAdmin() && identity.GetAdmin() && len(identity.PublicKey) == 0 {
+		return newInvalid("an enrollment key created this identity; to make it an admin, delete it first or give its public_key")
+	}
+	if identity.Staff != nil && stored.Staff != nil && !identity.Staff.EqualVT(stored.Staff) {
+		return newInvalid("staff cannot change from subject %q of provider %q; delete the identity first", stored.Staff.Subject, stored.Staff.Provider)
+	}
 	identity.Attributes = sortUnique(identity.Attributes)
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
 	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
+	if identity.UnblockedIndex = stored.UnblockedIndex; stored.GetBlocked() && !identity.GetBlocked() {
+		identity.UnblockedIndex = e.index
+	}
 	publicKey := keepIfEmpty(identity.PublicKey, stored.PublicKey)
 	identity.PublicKey, identity.KeyIndex = stored.PublicKey, stored.KeyIndex
 	e.setIdentityKey(identity, publicKey)
@@ -188,6 +199,7 @@ func (e *edit) mergeSettings(settings *apiv1.ClusterSettings) error {
 	settings.ClusterId = cmp.Or(settings.ClusterId, stored.GetClusterId())
 	settings.SessionTtlMs = cmp.Or(settings.SessionTtlMs, stored.GetSessionTtlMs())
 	settings.MaxIsolationMs = cmp.Or(settings.MaxIsolationMs, stored.GetMaxIsolationMs())
+	settings.RevokedIssuers = stored.GetRevokedIssuers()
 	settings.Roots = keepIfEmpty(settings.Roots, stored.GetRoots())
 	if stored.GetClusterId() != "" && settings.ClusterId != stored.ClusterId {
 		return newInvalid("cluster_id=%q cannot change", stored.ClusterId)

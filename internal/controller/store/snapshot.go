@@ -200,6 +200,9 @@ func (s *Snapshot) Get(kind apiv1.Kind, name string) *apiv1.Object {
 	return table.findObject(table.findID(name))
 }
 
+// LastID returns the greatest ID of a known kind that may have been assigned.
+func (s *Snapshot) LastID(kind apiv1.Kind) uint32 { return s.lastIDs[kind] }
+
 // Count returns the number of objects of a kind.
 func (s *Snapshot) Count(kind apiv1.Kind) int {
 	if !isKnownKind(kind) {

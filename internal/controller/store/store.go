@@ -3,21 +3,27 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // commandFormat is the first byte of each command and each result.
 const commandFormat = 1
 
-// Store holds the current Snapshot. Apply and Restore must not run concurrently.
-// The other methods may run at any time.
+// Store has a private working state and a published Snapshot. Current and Changed
+// are safe for concurrent use. The other methods belong to the goroutine that
+// applies the log.
 type Store struct {
 	current atomic.Pointer[publication]
+	working *Snapshot
+	// controllers caches the result of Controllers.
+	controllers []*wirev1.ControllerInfo
 }
 
 type publication struct {
@@ -27,78 +33,96 @@ type publication struct {
 
 // New returns a Store with no objects.
 func New() *Store {
-	store := &Store{}
-	store.publish(Empty())
+	store := &Store{working: Empty()}
+	store.current.Store(&publication{store.working, make(chan struct{})})
 	return store
 }
 
-// Current returns the latest snapshot.
+// Current returns the published snapshot.
 func (s *Store) Current() *Snapshot { return s.current.Load().snapshot }
 
-// Changed returns a channel that is closed when the current snapshot is
-// replaced. Call it before Current, so that no change is missed.
+// Changed returns a channel that is closed by the next Publish. Call it before
+// Current, so that no change is missed.
 func (s *Store) Changed() <-chan struct{} { return s.current.Load().replaced }
 
-func (s *Store) publish(snapshot *Snapshot) {
-	if previous := s.current.Swap(&publication{snapshot, make(chan struct{})}); previous != nil {
-		close(previous.replaced)
+// Apply executes a command on the working state and returns the input of
+// DecodeResult. On error nothing changes. An *apierror.Error is a deterministic
+// refusal. Any other error means that this version cannot decode the command.
+func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]byte, error) {
+	transaction := &apiv1.Transaction{}
+	if err := decodeMessage(command, transaction); err != nil {
+		return nil, err
+	}
+	transaction.TimeMs = clusterTime.UnixMilli()
+	next, result, err := s.working.Apply(index, transaction)
+	if err != nil {
+		return nil, err
+	}
+	if s.working = next; next.Version(apiv1.Kind_KIND_CONTROLLER) == index {
+		s.controllers = nil
+	}
+	return encodeMessage(result), nil
+}
+
+// Publish makes the working state the current snapshot, at index.
+func (s *Store) Publish(index uint64) {
+	if s.working.index != index {
+		s.working = s.working.advance(index)
+	}
+	close(s.current.Swap(&publication{s.working, make(chan struct{})}).replaced)
+}
+
+// Capture returns a function that streams the working state as of this call.
+// The function may run on any goroutine.
+func (s *Store) Capture() func(io.Writer) error {
+	captured := s.working
+	return func(writer io.Writer) error {
+		_, err := captured.WriteTo(writer)
+		return err
 	}
 }
 
-// Apply executes the command at a log index and returns the input of DecodeResult.
-// An empty or refused command only advances the index.
-func (s *Store) Apply(index uint64, command []byte) []byte {
-	next, result := s.Current().ApplyCommand(index, command)
-	s.publish(next)
-	return result
-}
-
-// Snapshot returns the current state, which may be written while Apply continues.
-func (s *Store) Snapshot() io.WriterTo { return s.Current() }
-
-// Restore replaces the state with a stream from Snapshot. On error nothing changes.
+// Restore replaces the working state with a stream from Capture. On error nothing changes.
 func (s *Store) Restore(reader io.Reader) error {
 	snapshot, err := ReadSnapshot(reader)
 	if err == nil {
-		s.publish(snapshot)
+		s.working, s.controllers = snapshot, nil
 	}
 	return err
 }
 
-// ApplyCommand is Store.Apply without publication.
-func (s *Snapshot) ApplyCommand(index uint64, command []byte) (next *Snapshot, encodedResult []byte) {
-	if len(command) == 0 {
-		return s.advance(index), nil
+// Controllers returns the desired members in the working state, in order of ID.
+func (s *Store) Controllers() []*wirev1.ControllerInfo {
+	if s.controllers == nil {
+		s.controllers = s.working.ControllerInfos()
 	}
-	var result *apiv1.TransactionResult
-	transaction := &apiv1.Transaction{}
-	err := decodeMessage(command, transaction)
-	if err == nil {
-		next, result, err = s.Apply(index, transaction)
+	return s.controllers
+}
+
+// ControllerInfos returns the wire form of the controllers, in order of ID.
+func (s *Snapshot) ControllerInfos() (infos []*wirev1.ControllerInfo) {
+	for controller := range s.controllers.rows.All() {
+		infos = append(infos, &wirev1.ControllerInfo{
+			Id: controller.Id, Name: controller.Name, Region: controller.Region, Address: controller.Address,
+			NodeKey: controller.NodeKey, ExchangeKey: controller.ExchangeKey, IssuerKey: controller.IssuerKey,
+		})
 	}
-	if err != nil {
-		next, result = s.advance(index), &apiv1.TransactionResult{Error: apierror.ToProto(err)}
-		result.Error.Index = index
-	}
-	return next, encodeMessage(result)
+	return infos
 }
 
 // EncodeCommand validates what it can without state and returns the input of Apply.
 func EncodeCommand(transaction *apiv1.Transaction) ([]byte, error) {
-	if err := Validate(transaction); err != nil {
+	if err := cmp.Or(Validate(transaction), validateKeySets(transaction)); err != nil {
 		return nil, err
 	}
 	return encodeMessage(transaction), nil
 }
 
-// DecodeResult returns the result of a command, or the *apierror.Error that refused it.
+// DecodeResult decodes the output of Apply.
 func DecodeResult(encoded []byte) (*apiv1.TransactionResult, error) {
 	result := &apiv1.TransactionResult{}
 	if err := decodeMessage(encoded, result); err != nil {
 		return nil, err
-	}
-	if result.Error != nil {
-		return nil, apierror.FromProto(result.Error)
 	}
 	return result, nil
 }

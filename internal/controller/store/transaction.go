@@ -70,6 +70,9 @@ func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapsho
 
 // DryRun returns the result that transaction would have, with its Changes.
 func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
+	if err := validateKeySets(transaction); err != nil {
+		return nil, err
+	}
 	finished, err := s.runTransaction(s.index+1, transaction)
 	if err != nil {
 		return nil, err
@@ -98,7 +101,7 @@ func (s *Snapshot) runTransaction(index uint64, transaction *apiv1.Transaction) 
 	}
 	base := s.advance(index)
 	e := &edit{Snapshot: new(*base), owner: persistent.NewOwner(), base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
-	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.checkInvariants, e.checkAssertions} {
+	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.revokeIssuers, e.checkInvariants, e.checkAssertions} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -195,8 +198,19 @@ func newInvalid(format string, arguments ...any) error {
 	return apierror.New(apierror.InvalidArgument, format, arguments...)
 }
 
+// selectorError gives a more precise source than that of the enclosing object.
+type selectorError struct {
+	error
+	source string
+}
+
+func (e selectorError) Unwrap() error { return e.error }
+
 // locateError prefixes the message of err with the object that caused it.
 func locateError(err error, source, kindName, name string) error {
+	if inner, ok := errors.AsType[selectorError](err); ok {
+		source = cmp.Or(inner.source, source)
+	}
 	if coded, ok := errors.AsType[*apierror.Error](err); ok {
 		prefix := fmt.Sprintf("%s %.*q: ", kindName, maxNameLength, name)
 		if source != "" {

@@ -36,7 +36,11 @@ func (e *edit) setBlocked(flag *apiv1.SetFlag) error {
 	if identity == nil || flag.Id != 0 && flag.Id != identity.Id {
 		return newNotFound(apiv1.Kind_KIND_IDENTITY, flag.Name)
 	}
-	identity.Blocked = trueOrNil(flag.Value)
+	if !flag.Value {
+		identity.Blocked, identity.UnblockedIndex = nil, e.index
+	} else if flag.UnlessUnblockedAfter == nil || identity.UnblockedIndex <= *flag.UnlessUnblockedAfter {
+		identity.Blocked = new(true)
+	}
 	return e.write(apiv1.Kind_KIND_IDENTITY, identity)
 }
 

@@ -10,6 +10,7 @@ const (
 	// MaxOperations bounds the puts, deletes, updates and assertions of one transaction.
 	MaxOperations = 1_000_000
 
+	maxSourceLength = 4200
 	maxControllers = 15
 	maxUplinks     = 16
 	maxSigningKeys = 8
@@ -50,8 +51,6 @@ func Validate(transaction *apiv1.Transaction) error {
 	}
 	return nil
 }
-
-const maxSourceLength = 4200
 
 // ValidatePuts checks each object, and that no object appears twice.
 func ValidatePuts(objects []*apiv1.Object) error {
@@ -175,12 +174,12 @@ func validateProvider(provider *apiv1.OidcProvider) error {
 }
 
 func validateGrant(value grant) error {
-	identitiesError := ValidateSelector("identities", value.GetIdentities())
+	identitiesError := validateSelector("identities", value.GetIdentities())
 	switch value.GetAction() {
 	case apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND:
-		return cmp.Or(identitiesError, require(value.GetRouters() == nil, "routers applies only to action use_router"), ValidateSelector("services", value.GetServices()))
+		return cmp.Or(identitiesError, require(value.GetRouters() == nil, "routers applies only to action use_router"), validateSelector("services", value.GetServices()))
 	case apiv1.Action_ACTION_USE_ROUTER:
-		return cmp.Or(identitiesError, require(value.GetServices() == nil, "services does not apply to action use_router"), ValidateSelector("routers", value.GetRouters()))
+		return cmp.Or(identitiesError, require(value.GetServices() == nil, "services does not apply to action use_router"), validateSelector("routers", value.GetRouters()))
 	}
 	return newInvalid("action must be dial, bind or use_router")
 }
@@ -194,8 +193,17 @@ func countSelectorFields(selector *apiv1.Selector) (count int) {
 	return count
 }
 
-// ValidateSelector checks one selector. field labels the error.
-func ValidateSelector(field string, selector *apiv1.Selector) error {
+func validateSelector(field string, selector *apiv1.Selector) error {
+	if err := validateText("source", selector.GetSource(), 0, maxSourceLength); err != nil {
+		return err
+	}
+	if err := validateSelectorFields(field, selector); err != nil {
+		return selectorError{err, selector.GetSource()}
+	}
+	return nil
+}
+
+func validateSelectorFields(field string, selector *apiv1.Selector) error {
 	switch count := countSelectorFields(selector); {
 	case count == 0:
 		return newInvalid("selector %s is empty; set one of names, any_of, all_of or all: true", field)

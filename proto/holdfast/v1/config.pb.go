@@ -477,9 +477,12 @@ type Identity struct {
 	// Output only: an enrollment created the identity, so prune keeps it.
 	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	// Output only: the log index at which public_key was set.
-	KeyIndex      uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
+	// Output only: the log index of the last write that lifted a block, or of the
+	// last set_blocked with value false even if the identity was not blocked.
+	UnblockedIndex uint64 `protobuf:"varint,10,opt,name=unblocked_index,json=unblockedIndex,proto3" json:"unblocked_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -571,6 +574,13 @@ func (x *Identity) GetSelfEnrolled() bool {
 func (x *Identity) GetKeyIndex() uint64 {
 	if x != nil {
 		return x.KeyIndex
+	}
+	return 0
+}
+
+func (x *Identity) GetUnblockedIndex() uint64 {
+	if x != nil {
+		return x.UnblockedIndex
 	}
 	return 0
 }
@@ -696,15 +706,17 @@ func (x *Service) GetCloseOnSessionExpiry() bool {
 	return false
 }
 
-// Selector must set exactly one field.
+// Selector must set exactly one of names, any_of, all_of and all.
 type Selector struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// Attributes, of which an object needs at least one.
 	AnyOf []string `protobuf:"bytes,2,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
 	// Attributes, of which an object needs every one.
-	AllOf         []string `protobuf:"bytes,3,rep,name=all_of,json=allOf,proto3" json:"all_of,omitempty"`
-	All           bool     `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`
+	AllOf []string `protobuf:"bytes,3,rep,name=all_of,json=allOf,proto3" json:"all_of,omitempty"`
+	All   bool     `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`
+	// FILE:LINE, for errors. It is not stored.
+	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +777,13 @@ func (x *Selector) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *Selector) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 // Policy grants an action. Whatever no policy grants is denied.
@@ -1487,10 +1506,13 @@ type ClusterSettings struct {
 	// DER root certificates.
 	Roots [][]byte `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`
 	// Output only. The name is "cluster".
-	Id            uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id   uint32 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	// Output only: each issuer_key that was replaced or whose controller was
+	// deleted. No controller may use one again.
+	RevokedIssuers [][]byte `protobuf:"bytes,7,rep,name=revoked_issuers,json=revokedIssuers,proto3" json:"revoked_issuers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -1563,6 +1585,13 @@ func (x *ClusterSettings) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ClusterSettings) GetRevokedIssuers() [][]byte {
+	if x != nil {
+		return x.RevokedIssuers
+	}
+	return nil
 }
 
 // EnrollmentToken sets the key of one existing identity or router, once.
@@ -2105,8 +2134,8 @@ type Transaction struct {
 	Prune bool `protobuf:"varint,5,opt,name=prune,proto3" json:"prune,omitempty"`
 	// If nonzero, CONFLICT if any object other than a TerminatorRecord changed at a greater index.
 	ExpectedIndex uint64 `protobuf:"varint,6,opt,name=expected_index,json=expectedIndex,proto3" json:"expected_index,omitempty"`
-	// Cluster time, set by the controller that receives the request. Enrollment
-	// checks and deletes expired tokens against it.
+	// Cluster time, against which enrollment tokens expire. In a replicated
+	// command the log entry's time replaces it.
 	TimeMs        int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2327,9 +2356,12 @@ type SetFlag struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Value bool                   `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
 	// If nonzero, NOT_FOUND unless the object has this ID.
-	Id            uint32 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id uint32 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// If set, a block is skipped when the identity's unblocked_index is greater,
+	// so that a late commit cannot restore a block that was lifted.
+	UnlessUnblockedAfter *uint64 `protobuf:"varint,4,opt,name=unless_unblocked_after,json=unlessUnblockedAfter,proto3,oneof" json:"unless_unblocked_after,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetFlag) Reset() {
@@ -2379,6 +2411,13 @@ func (x *SetFlag) GetValue() bool {
 func (x *SetFlag) GetId() uint32 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *SetFlag) GetUnlessUnblockedAfter() uint64 {
+	if x != nil && x.UnlessUnblockedAfter != nil {
+		return *x.UnlessUnblockedAfter
 	}
 	return 0
 }
@@ -2578,13 +2617,11 @@ func (x *EnrollStaff) GetPublicKey() []byte {
 }
 
 type TransactionResult struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// If set, nothing changed.
-	Error          *Error `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	CreatedCount   uint32 `protobuf:"varint,2,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
-	UpdatedCount   uint32 `protobuf:"varint,3,opt,name=updated_count,json=updatedCount,proto3" json:"updated_count,omitempty"`
-	DeletedCount   uint32 `protobuf:"varint,4,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
-	UnchangedCount uint32 `protobuf:"varint,5,opt,name=unchanged_count,json=unchangedCount,proto3" json:"unchanged_count,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CreatedCount   uint32                 `protobuf:"varint,2,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
+	UpdatedCount   uint32                 `protobuf:"varint,3,opt,name=updated_count,json=updatedCount,proto3" json:"updated_count,omitempty"`
+	DeletedCount   uint32                 `protobuf:"varint,4,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	UnchangedCount uint32                 `protobuf:"varint,5,opt,name=unchanged_count,json=unchangedCount,proto3" json:"unchanged_count,omitempty"`
 	// The identity or router of the last enrollment.
 	Enrolled   *Reference `protobuf:"bytes,6,opt,name=enrolled,proto3" json:"enrolled,omitempty"`
 	EnrolledId uint32     `protobuf:"varint,7,opt,name=enrolled_id,json=enrolledId,proto3" json:"enrolled_id,omitempty"`
@@ -2622,13 +2659,6 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
 	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *TransactionResult) GetError() *Error {
-	if x != nil {
-		return x.Error
-	}
-	return nil
 }
 
 func (x *TransactionResult) GetCreatedCount() uint32 {
@@ -2831,7 +2861,7 @@ var File_holdfast_v1_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18holdfast/v1/config.proto\x12\vholdfast.v1\x1a\x17holdfast/v1/error.proto\"\x90\x06\n" +
+	"\x18holdfast/v1/config.proto\x12\vholdfast.v1\"\x90\x06\n" +
 	"\x06Object\x123\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.holdfast.v1.IdentityH\x00R\bidentity\x120\n" +
 	"\aservice\x18\x02 \x01(\v2\x14.holdfast.v1.ServiceH\x00R\aservice\x12-\n" +
@@ -2851,7 +2881,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0eenrollment_key\x18\v \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\renrollmentKey\x12@\n" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06sourceB\x06\n" +
-	"\x04body\"\xa9\x02\n" +
+	"\x04body\"\xd2\x02\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -2864,7 +2894,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12(\n" +
 	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12#\n" +
 	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolled\x12\x1b\n" +
-	"\tkey_index\x18\t \x01(\x04R\bkeyIndexB\b\n" +
+	"\tkey_index\x18\t \x01(\x04R\bkeyIndex\x12'\n" +
+	"\x0funblocked_index\x18\n" +
+	" \x01(\x04R\x0eunblockedIndexB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
 	"\b_blocked\"=\n" +
@@ -2877,12 +2909,13 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x125\n" +
-	"\x17close_on_session_expiry\x18\x04 \x01(\bR\x14closeOnSessionExpiry\"`\n" +
+	"\x17close_on_session_expiry\x18\x04 \x01(\bR\x14closeOnSessionExpiry\"x\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x15\n" +
 	"\x06any_of\x18\x02 \x03(\tR\x05anyOf\x12\x15\n" +
 	"\x06all_of\x18\x03 \x03(\tR\x05allOf\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"\xf4\x01\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\"\xf4\x01\n" +
 	"\x06Policy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -2964,7 +2997,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xba\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xe3\x01\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -2972,7 +3005,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x10max_isolation_ms\x18\x03 \x01(\rR\x0emaxIsolationMs\x12\x14\n" +
 	"\x05roots\x18\x04 \x03(\fR\x05roots\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\rR\x02id\x12\x12\n" +
-	"\x04name\x18\x06 \x01(\tR\x04name\"\xff\x01\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12'\n" +
+	"\x0frevoked_issuers\x18\a \x03(\fR\x0erevokedIssuers\"\xff\x01\n" +
 	"\x0fEnrollmentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -3044,11 +3078,13 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x10set_signing_keys\x18\x03 \x01(\v2\x1b.holdfast.v1.SetSigningKeysH\x00R\x0esetSigningKeys\x12-\n" +
 	"\x06enroll\x18\x04 \x01(\v2\x13.holdfast.v1.EnrollH\x00R\x06enroll\x12=\n" +
 	"\fenroll_staff\x18\x05 \x01(\v2\x18.holdfast.v1.EnrollStaffH\x00R\venrollStaffB\x06\n" +
-	"\x04body\"C\n" +
+	"\x04body\"\x99\x01\n" +
 	"\aSetFlag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\rR\x02id\"]\n" +
+	"\x02id\x18\x03 \x01(\rR\x02id\x129\n" +
+	"\x16unless_unblocked_after\x18\x04 \x01(\x04H\x00R\x14unlessUnblockedAfter\x88\x01\x01B\x19\n" +
+	"\x17_unless_unblocked_after\"]\n" +
 	"\x0eSetSigningKeys\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -3068,9 +3104,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x04 \x01(\fR\tpublicKey\"\xd9\x02\n" +
-	"\x11TransactionResult\x12(\n" +
-	"\x05error\x18\x01 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12#\n" +
+	"public_key\x18\x04 \x01(\fR\tpublicKey\"\xaf\x02\n" +
+	"\x11TransactionResult\x12#\n" +
 	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\x12#\n" +
 	"\rupdated_count\x18\x03 \x01(\rR\fupdatedCount\x12#\n" +
 	"\rdeleted_count\x18\x04 \x01(\rR\fdeletedCount\x12'\n" +
@@ -3162,7 +3197,6 @@ var file_holdfast_v1_config_proto_goTypes = []any{
 	(*TransactionResult)(nil), // 28: holdfast.v1.TransactionResult
 	(*Change)(nil),            // 29: holdfast.v1.Change
 	(*SnapshotHeader)(nil),    // 30: holdfast.v1.SnapshotHeader
-	(*Error)(nil),             // 31: holdfast.v1.Error
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
 	4,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
@@ -3203,17 +3237,16 @@ var file_holdfast_v1_config_proto_depIdxs = []int32{
 	27, // 35: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
 	14, // 36: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
 	5,  // 37: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	31, // 38: holdfast.v1.TransactionResult.error:type_name -> holdfast.v1.Error
-	21, // 39: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	29, // 40: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 41: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	3,  // 42: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	3,  // 43: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 38: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	29, // 39: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 40: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	3,  // 41: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	3,  // 42: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -3221,7 +3254,6 @@ func file_holdfast_v1_config_proto_init() {
 	if File_holdfast_v1_config_proto != nil {
 		return
 	}
-	file_holdfast_v1_error_proto_init()
 	file_holdfast_v1_config_proto_msgTypes[0].OneofWrappers = []any{
 		(*Object_Identity)(nil),
 		(*Object_Service)(nil),
@@ -3245,6 +3277,7 @@ func file_holdfast_v1_config_proto_init() {
 		(*Update_Enroll)(nil),
 		(*Update_EnrollStaff)(nil),
 	}
+	file_holdfast_v1_config_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

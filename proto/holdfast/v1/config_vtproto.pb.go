@@ -157,6 +157,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Staff = m.Staff.CloneVT()
 	r.SelfEnrolled = m.SelfEnrolled
 	r.KeyIndex = m.KeyIndex
+	r.UnblockedIndex = m.UnblockedIndex
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -234,6 +235,7 @@ func (m *Selector) CloneVT() *Selector {
 	}
 	r := new(Selector)
 	r.All = m.All
+	r.Source = m.Source
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -489,6 +491,15 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Roots = tmpContainer
+	}
+	if rhs := m.RevokedIssuers; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RevokedIssuers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -782,6 +793,10 @@ func (m *SetFlag) CloneVT() *SetFlag {
 	r.Name = m.Name
 	r.Value = m.Value
 	r.Id = m.Id
+	if rhs := m.UnlessUnblockedAfter; rhs != nil {
+		tmpVal := *rhs
+		r.UnlessUnblockedAfter = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -882,7 +897,6 @@ func (m *TransactionResult) CloneVT() *TransactionResult {
 		return (*TransactionResult)(nil)
 	}
 	r := new(TransactionResult)
-	r.Error = m.Error.CloneVT()
 	r.CreatedCount = m.CreatedCount
 	r.UpdatedCount = m.UpdatedCount
 	r.DeletedCount = m.DeletedCount
@@ -1324,6 +1338,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if this.KeyIndex != that.KeyIndex {
 		return false
 	}
+	if this.UnblockedIndex != that.UnblockedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1424,6 +1441,9 @@ func (this *Selector) EqualVT(that *Selector) bool {
 		}
 	}
 	if this.All != that.All {
+		return false
+	}
+	if this.Source != that.Source {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1771,6 +1791,15 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 	}
 	if this.Name != that.Name {
 		return false
+	}
+	if len(this.RevokedIssuers) != len(that.RevokedIssuers) {
+		return false
+	}
+	for i, vx := range this.RevokedIssuers {
+		vy := that.RevokedIssuers[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2277,6 +2306,9 @@ func (this *SetFlag) EqualVT(that *SetFlag) bool {
 	if this.Id != that.Id {
 		return false
 	}
+	if p, q := this.UnlessUnblockedAfter, that.UnlessUnblockedAfter; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2389,9 +2421,6 @@ func (this *TransactionResult) EqualVT(that *TransactionResult) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
-		return false
-	}
-	if !this.Error.EqualVT(that.Error) {
 		return false
 	}
 	if this.CreatedCount != that.CreatedCount {
@@ -2865,6 +2894,11 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnblockedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnblockedIndex))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.KeyIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyIndex))
 		i--
@@ -3081,6 +3115,13 @@ func (m *Selector) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Source) > 0 {
+		i -= len(m.Source)
+		copy(dAtA[i:], m.Source)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Source)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.All {
 		i--
@@ -3765,6 +3806,15 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevokedIssuers) > 0 {
+		for iNdEx := len(m.RevokedIssuers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedIssuers[iNdEx])
+			copy(dAtA[i:], m.RevokedIssuers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedIssuers[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
@@ -4549,6 +4599,11 @@ func (m *SetFlag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnlessUnblockedAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnlessUnblockedAfter))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -4829,16 +4884,6 @@ func (m *TransactionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedCount))
 		i--
 		dAtA[i] = 0x10
-	}
-	if m.Error != nil {
-		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -5220,6 +5265,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.KeyIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyIndex))
 	}
+	if m.UnblockedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnblockedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5294,6 +5342,10 @@ func (m *Selector) SizeVT() (n int) {
 	}
 	if m.All {
 		n += 2
+	}
+	l = len(m.Source)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5599,6 +5651,12 @@ func (m *ClusterSettings) SizeVT() (n int) {
 	l = len(m.Name)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RevokedIssuers) > 0 {
+		for _, b := range m.RevokedIssuers {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5945,6 +6003,9 @@ func (m *SetFlag) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
+	if m.UnlessUnblockedAfter != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnlessUnblockedAfter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6029,10 +6090,6 @@ func (m *TransactionResult) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Error != nil {
-		l = m.Error.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.CreatedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedCount))
 	}
@@ -6974,6 +7031,25 @@ func (m *Identity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedIndex", wireType)
+			}
+			m.UnblockedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnblockedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7434,6 +7510,38 @@ func (m *Selector) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.All = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Source = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9563,6 +9671,38 @@ func (m *ClusterSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedIssuers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedIssuers = append(m.RevokedIssuers, make([]byte, postIndex-iNdEx))
+			copy(m.RevokedIssuers[len(m.RevokedIssuers)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11569,6 +11709,26 @@ func (m *SetFlag) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessUnblockedAfter", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessUnblockedAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12139,42 +12299,6 @@ func (m *TransactionResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: TransactionResult: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Error", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Error == nil {
-				m.Error = &Error{}
-			}
-			if err := m.Error.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CreatedCount", wireType)
