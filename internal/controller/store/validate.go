@@ -11,11 +11,11 @@ const (
 	MaxOperations = 1_000_000
 
 	maxSourceLength = 4200
-	maxControllers = 15
-	maxUplinks     = 16
-	maxSigningKeys = 8
-	maxRoots       = 8
-	maxJWKSLength  = 64 << 10
+	maxControllers  = 15
+	maxUplinks      = 16
+	maxSigningKeys  = 8
+	maxRoots        = 8
+	maxJWKSLength   = 64 << 10
 	// maxObjectSize keeps each object within one frame of a snapshot stream.
 	maxObjectSize = 16 << 20
 )
