@@ -24,8 +24,8 @@ type Identity struct {
 	KeyIndex                 uint64
 	Enrolled, Admin, Blocked bool
 	Staff                    *apiv1.Staff
-	// UnblockedIndex is the log index at which a block was last lifted, or 0.
-	UnblockedIndex uint64
+	// UnblockedMs is the cluster time at which a block was last lifted, or 0.
+	UnblockedMs int64
 }
 
 // HasKey reports whether publicKey is the identity's committed key.
@@ -78,7 +78,7 @@ type identityTable struct {
 	names            persistent.NameIndex
 	attributes       attributeSets
 	staff            persistent.Vector[*apiv1.Staff]
-	unblockedIndexes persistent.Vector[uint64]
+	unblockTimes     persistent.Vector[int64]
 	rowCount         int
 	usableAdminCount int
 }
@@ -110,7 +110,7 @@ func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
 	}
 	return Identity{
 		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
-		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedIndex: t.unblockedIndexes.Get(id),
+		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: t.unblockTimes.Get(id),
 		Enrolled: row.has(flagEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
 	}, true
 }
@@ -133,7 +133,7 @@ func (t *identityTable) findMessage(id uint32) *apiv1.Identity {
 	identity := &apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
-		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, UnblockedIndex: t.unblockedIndexes.Get(id),
+		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, UnblockedMs: t.unblockTimes.Get(id),
 	}
 	if row.has(flagEnrolled) {
 		identity.PublicKey = slices.Clone(row.publicKey[:])
@@ -192,7 +192,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 		t.attributes.release(owner, previous.attributeSet)
 	}
 	isNew := previous.nameLength == 0
-	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.unblockedIndexes.Get(identity.Id) == identity.UnblockedIndex {
+	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.unblockTimes.Get(identity.Id) == identity.UnblockedMs {
 		return false
 	}
 	page := t.pages.Edit(owner, identity.Id)
@@ -202,7 +202,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	}
 	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
 	t.staff.Set(owner, identity.Id, identity.Staff)
-	t.unblockedIndexes.Set(owner, identity.Id, identity.UnblockedIndex)
+	t.unblockTimes.Set(owner, identity.Id, identity.UnblockedMs)
 	if isNew {
 		t.names.Insert(owner, identity.Name, identity.Id, t.findName)
 		t.rowCount++
@@ -222,7 +222,7 @@ func (t *identityTable) replaceRow(row *identityRow, next identityRow) {
 func (t *identityTable) remove(owner persistent.Owner, id uint32) {
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.staff.Set(owner, id, nil)
-	t.unblockedIndexes.Set(owner, id, 0)
+	t.unblockTimes.Set(owner, id, 0)
 	page := t.pages.Edit(owner, id)
 	row := &page.rows[id%persistent.PageSize]
 	t.attributes.release(owner, row.attributeSet)

@@ -147,8 +147,8 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	identity.Attributes = sortUnique(identity.Attributes)
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
 	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
-	if identity.UnblockedIndex = stored.UnblockedIndex; stored.GetBlocked() && !identity.GetBlocked() {
-		identity.UnblockedIndex = e.index
+	if identity.UnblockedMs = stored.UnblockedMs; stored.GetBlocked() && !identity.GetBlocked() {
+		identity.UnblockedMs = e.transaction.TimeMs
 	}
 	publicKey := keepIfEmpty(identity.PublicKey, stored.PublicKey)
 	identity.PublicKey, identity.KeyIndex = stored.PublicKey, stored.KeyIndex
@@ -187,6 +187,7 @@ func (e *edit) mergeController(controller *apiv1.Controller) error {
 	controller.NodeKey = keepIfEmpty(controller.NodeKey, stored.GetNodeKey())
 	controller.ExchangeKey = keepIfEmpty(controller.ExchangeKey, stored.GetExchangeKey())
 	controller.IssuerKey = keepIfEmpty(controller.IssuerKey, stored.GetIssuerKey())
+	controller.IssuerChain = keepIfEmpty(controller.IssuerChain, stored.GetIssuerChain())
 	controller.SigningKeys = keepIfEmpty(controller.SigningKeys, stored.GetSigningKeys())
 	if stored == nil && e.controllers.size() >= maxControllers {
 		return newInvalid("a cluster has at most %d controllers", maxControllers)
@@ -200,6 +201,7 @@ func (e *edit) mergeSettings(settings *apiv1.ClusterSettings) error {
 	settings.SessionTtlMs = cmp.Or(settings.SessionTtlMs, stored.GetSessionTtlMs())
 	settings.MaxIsolationMs = cmp.Or(settings.MaxIsolationMs, stored.GetMaxIsolationMs())
 	settings.RevokedIssuers = stored.GetRevokedIssuers()
+	settings.RenewBeforeMs = cmp.Or(settings.RenewBeforeMs, stored.GetRenewBeforeMs())
 	settings.Roots = keepIfEmpty(settings.Roots, stored.GetRoots())
 	if stored.GetClusterId() != "" && settings.ClusterId != stored.ClusterId {
 		return newInvalid("cluster_id=%q cannot change", stored.ClusterId)

@@ -96,7 +96,7 @@ func (s *Snapshot) runTransaction(index uint64, transaction *apiv1.Transaction) 
 	if err := Validate(transaction); err != nil {
 		return nil, err
 	}
-	if err := s.checkExpectedIndex(transaction.ExpectedIndex); err != nil {
+	if err := cmp.Or(s.checkActor(transaction), s.checkExpectedIndex(transaction.ExpectedIndex)); err != nil {
 		return nil, err
 	}
 	base := s.advance(index)
@@ -108,6 +108,14 @@ func (s *Snapshot) runTransaction(index uint64, transaction *apiv1.Transaction) 
 	}
 	e.recordChanges()
 	return e, nil
+}
+
+func (s *Snapshot) checkActor(transaction *apiv1.Transaction) error {
+	actor, _ := s.identities.findIdentity(transaction.ActorId)
+	if transaction.ActorId == 0 || actor.Admin && !actor.Blocked && actor.HasKey(transaction.ActorKey) {
+		return nil
+	}
+	return apierror.New(apierror.PermissionDenied, "identity id=%d is not an unblocked admin with the presented key", transaction.ActorId)
 }
 
 func (s *Snapshot) checkExpectedIndex(expectedIndex uint64) error {

@@ -37,8 +37,8 @@ func (e *edit) setBlocked(flag *apiv1.SetFlag) error {
 		return newNotFound(apiv1.Kind_KIND_IDENTITY, flag.Name)
 	}
 	if !flag.Value {
-		identity.Blocked, identity.UnblockedIndex = nil, e.index
-	} else if flag.UnlessUnblockedAfter == nil || identity.UnblockedIndex <= *flag.UnlessUnblockedAfter {
+		identity.Blocked, identity.UnblockedMs = nil, e.transaction.TimeMs
+	} else if flag.DecidedMs == 0 || identity.UnblockedMs < flag.DecidedMs {
 		identity.Blocked = new(true)
 	}
 	return e.write(apiv1.Kind_KIND_IDENTITY, identity)

@@ -478,11 +478,11 @@ type Identity struct {
 	SelfEnrolled bool `protobuf:"varint,8,opt,name=self_enrolled,json=selfEnrolled,proto3" json:"self_enrolled,omitempty"`
 	// Output only: the log index at which public_key was set.
 	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
-	// Output only: the log index of the last write that lifted a block, or of the
+	// Output only: the cluster time of the last write that lifted a block, or of the
 	// last set_blocked with value false even if the identity was not blocked.
-	UnblockedIndex uint64 `protobuf:"varint,10,opt,name=unblocked_index,json=unblockedIndex,proto3" json:"unblocked_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	UnblockedMs   int64 `protobuf:"varint,10,opt,name=unblocked_ms,json=unblockedMs,proto3" json:"unblocked_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -578,9 +578,9 @@ func (x *Identity) GetKeyIndex() uint64 {
 	return 0
 }
 
-func (x *Identity) GetUnblockedIndex() uint64 {
+func (x *Identity) GetUnblockedMs() int64 {
 	if x != nil {
-		return x.UnblockedIndex
+		return x.UnblockedMs
 	}
 	return 0
 }
@@ -1348,8 +1348,10 @@ type Controller struct {
 	// X25519.
 	ExchangeKey []byte `protobuf:"bytes,6,opt,name=exchange_key,json=exchangeKey,proto3" json:"exchange_key,omitempty"`
 	// DER SubjectPublicKeyInfo of the controller's intermediate CA.
-	IssuerKey     []byte        `protobuf:"bytes,7,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
-	SigningKeys   []*SigningKey `protobuf:"bytes,8,rep,name=signing_keys,json=signingKeys,proto3" json:"signing_keys,omitempty"`
+	IssuerKey   []byte        `protobuf:"bytes,7,opt,name=issuer_key,json=issuerKey,proto3" json:"issuer_key,omitempty"`
+	SigningKeys []*SigningKey `protobuf:"bytes,8,rep,name=signing_keys,json=signingKeys,proto3" json:"signing_keys,omitempty"`
+	// DER certificates of the intermediate CA, for rotation of the root.
+	IssuerChain   [][]byte `protobuf:"bytes,9,rep,name=issuer_chain,json=issuerChain,proto3" json:"issuer_chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *Controller) GetSigningKeys() []*SigningKey {
 	return nil
 }
 
+func (x *Controller) GetIssuerChain() [][]byte {
+	if x != nil {
+		return x.IssuerChain
+	}
+	return nil
+}
+
 // SigningKey verifies session tokens and beacons.
 type SigningKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1511,8 +1520,10 @@ type ClusterSettings struct {
 	// Output only: each issuer_key that was replaced or whose controller was
 	// deleted. No controller may use one again.
 	RevokedIssuers [][]byte `protobuf:"bytes,7,rep,name=revoked_issuers,json=revokedIssuers,proto3" json:"revoked_issuers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Certificates issued before this cluster time should be renewed.
+	RenewBeforeMs int64 `protobuf:"varint,8,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -1592,6 +1603,13 @@ func (x *ClusterSettings) GetRevokedIssuers() [][]byte {
 		return x.RevokedIssuers
 	}
 	return nil
+}
+
+func (x *ClusterSettings) GetRenewBeforeMs() int64 {
+	if x != nil {
+		return x.RenewBeforeMs
+	}
+	return 0
 }
 
 // EnrollmentToken sets the key of one existing identity or router, once.
@@ -2136,7 +2154,11 @@ type Transaction struct {
 	ExpectedIndex uint64 `protobuf:"varint,6,opt,name=expected_index,json=expectedIndex,proto3" json:"expected_index,omitempty"`
 	// Cluster time, against which enrollment tokens expire. In a replicated
 	// command the log entry's time replaces it.
-	TimeMs        int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// If nonzero, PERMISSION_DENIED unless this identity is an unblocked admin
+	// with actor_key, because the controller that checked it may have been behind.
+	ActorId       uint32 `protobuf:"varint,8,opt,name=actor_id,json=actorId,proto3" json:"actor_id,omitempty"`
+	ActorKey      []byte `protobuf:"bytes,9,opt,name=actor_key,json=actorKey,proto3" json:"actor_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2218,6 +2240,20 @@ func (x *Transaction) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Transaction) GetActorId() uint32 {
+	if x != nil {
+		return x.ActorId
+	}
+	return 0
+}
+
+func (x *Transaction) GetActorKey() []byte {
+	if x != nil {
+		return x.ActorKey
+	}
+	return nil
 }
 
 // Update changes part of one object.
@@ -2357,11 +2393,11 @@ type SetFlag struct {
 	Value bool                   `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
 	// If nonzero, NOT_FOUND unless the object has this ID.
 	Id uint32 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
-	// If set, a block is skipped when the identity's unblocked_index is greater,
+	// The cluster time of an emergency block, or 0. It is skipped unless it is after unblocked_ms,
 	// so that a late commit cannot restore a block that was lifted.
-	UnlessUnblockedAfter *uint64 `protobuf:"varint,4,opt,name=unless_unblocked_after,json=unlessUnblockedAfter,proto3,oneof" json:"unless_unblocked_after,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	DecidedMs     int64 `protobuf:"varint,4,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetFlag) Reset() {
@@ -2415,9 +2451,9 @@ func (x *SetFlag) GetId() uint32 {
 	return 0
 }
 
-func (x *SetFlag) GetUnlessUnblockedAfter() uint64 {
-	if x != nil && x.UnlessUnblockedAfter != nil {
-		return *x.UnlessUnblockedAfter
+func (x *SetFlag) GetDecidedMs() int64 {
+	if x != nil {
+		return x.DecidedMs
 	}
 	return 0
 }
@@ -2881,7 +2917,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0eenrollment_key\x18\v \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\renrollmentKey\x12@\n" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06sourceB\x06\n" +
-	"\x04body\"\xd2\x02\n" +
+	"\x04body\"\xcc\x02\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -2894,9 +2930,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"public_key\x18\x06 \x01(\fR\tpublicKey\x12(\n" +
 	"\x05staff\x18\a \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12#\n" +
 	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolled\x12\x1b\n" +
-	"\tkey_index\x18\t \x01(\x04R\bkeyIndex\x12'\n" +
-	"\x0funblocked_index\x18\n" +
-	" \x01(\x04R\x0eunblockedIndexB\b\n" +
+	"\tkey_index\x18\t \x01(\x04R\bkeyIndex\x12!\n" +
+	"\funblocked_ms\x18\n" +
+	" \x01(\x03R\vunblockedMsB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
 	"\b_blocked\"=\n" +
@@ -2981,7 +3017,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\bdisabled\x18\a \x01(\bR\bdisabled\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\b \x01(\rR\tserviceId\x12\x17\n" +
-	"\ahost_id\x18\t \x01(\rR\x06hostId\"\xfb\x01\n" +
+	"\ahost_id\x18\t \x01(\rR\x06hostId\"\x9e\x02\n" +
 	"\n" +
 	"Controller\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2992,12 +3028,13 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\fexchange_key\x18\x06 \x01(\fR\vexchangeKey\x12\x1d\n" +
 	"\n" +
 	"issuer_key\x18\a \x01(\fR\tissuerKey\x12:\n" +
-	"\fsigning_keys\x18\b \x03(\v2\x17.holdfast.v1.SigningKeyR\vsigningKeys\";\n" +
+	"\fsigning_keys\x18\b \x03(\v2\x17.holdfast.v1.SigningKeyR\vsigningKeys\x12!\n" +
+	"\fissuer_chain\x18\t \x03(\fR\vissuerChain\";\n" +
 	"\n" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xe3\x01\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x8b\x02\n" +
 	"\x0fClusterSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -3006,7 +3043,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x05roots\x18\x04 \x03(\fR\x05roots\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12'\n" +
-	"\x0frevoked_issuers\x18\a \x03(\fR\x0erevokedIssuers\"\xff\x01\n" +
+	"\x0frevoked_issuers\x18\a \x03(\fR\x0erevokedIssuers\x12&\n" +
+	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\"\xff\x01\n" +
 	"\x0fEnrollmentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -3060,7 +3098,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xa5\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xdd\x02\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -3070,7 +3108,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"assertions\x12\x14\n" +
 	"\x05prune\x18\x05 \x01(\bR\x05prune\x12%\n" +
 	"\x0eexpected_index\x18\x06 \x01(\x04R\rexpectedIndex\x12\x17\n" +
-	"\atime_ms\x18\a \x01(\x03R\x06timeMs\"\xbb\x02\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x19\n" +
+	"\bactor_id\x18\b \x01(\rR\aactorId\x12\x1b\n" +
+	"\tactor_key\x18\t \x01(\fR\bactorKey\"\xbb\x02\n" +
 	"\x06Update\x127\n" +
 	"\vset_blocked\x18\x01 \x01(\v2\x14.holdfast.v1.SetFlagH\x00R\n" +
 	"setBlocked\x129\n" +
@@ -3078,13 +3118,13 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x10set_signing_keys\x18\x03 \x01(\v2\x1b.holdfast.v1.SetSigningKeysH\x00R\x0esetSigningKeys\x12-\n" +
 	"\x06enroll\x18\x04 \x01(\v2\x13.holdfast.v1.EnrollH\x00R\x06enroll\x12=\n" +
 	"\fenroll_staff\x18\x05 \x01(\v2\x18.holdfast.v1.EnrollStaffH\x00R\venrollStaffB\x06\n" +
-	"\x04body\"\x99\x01\n" +
+	"\x04body\"b\n" +
 	"\aSetFlag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\rR\x02id\x129\n" +
-	"\x16unless_unblocked_after\x18\x04 \x01(\x04H\x00R\x14unlessUnblockedAfter\x88\x01\x01B\x19\n" +
-	"\x17_unless_unblocked_after\"]\n" +
+	"\x02id\x18\x03 \x01(\rR\x02id\x12\x1d\n" +
+	"\n" +
+	"decided_ms\x18\x04 \x01(\x03R\tdecidedMs\"]\n" +
 	"\x0eSetSigningKeys\x12\x1e\n" +
 	"\n" +
 	"controller\x18\x01 \x01(\tR\n" +
@@ -3277,7 +3317,6 @@ func file_holdfast_v1_config_proto_init() {
 		(*Update_Enroll)(nil),
 		(*Update_EnrollStaff)(nil),
 	}
-	file_holdfast_v1_config_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -157,7 +157,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.Staff = m.Staff.CloneVT()
 	r.SelfEnrolled = m.SelfEnrolled
 	r.KeyIndex = m.KeyIndex
-	r.UnblockedIndex = m.UnblockedIndex
+	r.UnblockedMs = m.UnblockedMs
 	if rhs := m.Attributes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -440,6 +440,15 @@ func (m *Controller) CloneVT() *Controller {
 		}
 		r.SigningKeys = tmpContainer
 	}
+	if rhs := m.IssuerChain; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.IssuerChain = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -483,6 +492,7 @@ func (m *ClusterSettings) CloneVT() *ClusterSettings {
 	r.MaxIsolationMs = m.MaxIsolationMs
 	r.Id = m.Id
 	r.Name = m.Name
+	r.RenewBeforeMs = m.RenewBeforeMs
 	if rhs := m.Roots; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -682,6 +692,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Prune = m.Prune
 	r.ExpectedIndex = m.ExpectedIndex
 	r.TimeMs = m.TimeMs
+	r.ActorId = m.ActorId
 	if rhs := m.Puts; rhs != nil {
 		tmpContainer := make([]*Object, len(rhs))
 		for k, v := range rhs {
@@ -709,6 +720,11 @@ func (m *Transaction) CloneVT() *Transaction {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Assertions = tmpContainer
+	}
+	if rhs := m.ActorKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ActorKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -793,10 +809,7 @@ func (m *SetFlag) CloneVT() *SetFlag {
 	r.Name = m.Name
 	r.Value = m.Value
 	r.Id = m.Id
-	if rhs := m.UnlessUnblockedAfter; rhs != nil {
-		tmpVal := *rhs
-		r.UnlessUnblockedAfter = &tmpVal
-	}
+	r.DecidedMs = m.DecidedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1338,7 +1351,7 @@ func (this *Identity) EqualVT(that *Identity) bool {
 	if this.KeyIndex != that.KeyIndex {
 		return false
 	}
-	if this.UnblockedIndex != that.UnblockedIndex {
+	if this.UnblockedMs != that.UnblockedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1730,6 +1743,15 @@ func (this *Controller) EqualVT(that *Controller) bool {
 			}
 		}
 	}
+	if len(this.IssuerChain) != len(that.IssuerChain) {
+		return false
+	}
+	for i, vx := range this.IssuerChain {
+		vy := that.IssuerChain[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1800,6 +1822,9 @@ func (this *ClusterSettings) EqualVT(that *ClusterSettings) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.RenewBeforeMs != that.RenewBeforeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2130,6 +2155,12 @@ func (this *Transaction) EqualVT(that *Transaction) bool {
 	if this.TimeMs != that.TimeMs {
 		return false
 	}
+	if this.ActorId != that.ActorId {
+		return false
+	}
+	if string(this.ActorKey) != string(that.ActorKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2306,7 +2337,7 @@ func (this *SetFlag) EqualVT(that *SetFlag) bool {
 	if this.Id != that.Id {
 		return false
 	}
-	if p, q := this.UnlessUnblockedAfter, that.UnlessUnblockedAfter; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if this.DecidedMs != that.DecidedMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2894,8 +2925,8 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnblockedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnblockedIndex))
+	if m.UnblockedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnblockedMs))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -3670,6 +3701,15 @@ func (m *Controller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IssuerChain) > 0 {
+		for iNdEx := len(m.IssuerChain) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IssuerChain[iNdEx])
+			copy(dAtA[i:], m.IssuerChain[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IssuerChain[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if len(m.SigningKeys) > 0 {
 		for iNdEx := len(m.SigningKeys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SigningKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3806,6 +3846,11 @@ func (m *ClusterSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewBeforeMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.RevokedIssuers) > 0 {
 		for iNdEx := len(m.RevokedIssuers) - 1; iNdEx >= 0; iNdEx-- {
@@ -4341,6 +4386,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ActorKey) > 0 {
+		i -= len(m.ActorKey)
+		copy(dAtA[i:], m.ActorKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ActorKey)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.ActorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActorId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
@@ -4599,8 +4656,8 @@ func (m *SetFlag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnlessUnblockedAfter != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnlessUnblockedAfter))
+	if m.DecidedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedMs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -5265,8 +5322,8 @@ func (m *Identity) SizeVT() (n int) {
 	if m.KeyIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyIndex))
 	}
-	if m.UnblockedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnblockedIndex))
+	if m.UnblockedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnblockedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5602,6 +5659,12 @@ func (m *Controller) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.IssuerChain) > 0 {
+		for _, b := range m.IssuerChain {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5657,6 +5720,9 @@ func (m *ClusterSettings) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RenewBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5900,6 +5966,13 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
 	}
+	if m.ActorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActorId))
+	}
+	l = len(m.ActorKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6003,8 +6076,8 @@ func (m *SetFlag) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
-	if m.UnlessUnblockedAfter != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UnlessUnblockedAfter))
+	if m.DecidedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecidedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7033,9 +7106,9 @@ func (m *Identity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedMs", wireType)
 			}
-			m.UnblockedIndex = 0
+			m.UnblockedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7045,7 +7118,7 @@ func (m *Identity) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnblockedIndex |= uint64(b&0x7F) << shift
+				m.UnblockedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9347,6 +9420,38 @@ func (m *Controller) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerChain", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerChain = append(m.IssuerChain, make([]byte, postIndex-iNdEx))
+			copy(m.IssuerChain[len(m.IssuerChain)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9703,6 +9808,25 @@ func (m *ClusterSettings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.RevokedIssuers = append(m.RevokedIssuers, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedIssuers[len(m.RevokedIssuers)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewBeforeMs", wireType)
+			}
+			m.RenewBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11315,6 +11439,59 @@ func (m *Transaction) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActorId", wireType)
+			}
+			m.ActorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActorId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActorKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ActorKey = append(m.ActorKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ActorKey == nil {
+				m.ActorKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11711,9 +11888,9 @@ func (m *SetFlag) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnlessUnblockedAfter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedMs", wireType)
 			}
-			var v uint64
+			m.DecidedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11723,12 +11900,11 @@ func (m *SetFlag) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= uint64(b&0x7F) << shift
+				m.DecidedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.UnlessUnblockedAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
