@@ -96,6 +96,18 @@ func (c *Conn) ReadFrame() (FrameType, []byte, error) {
 	return FrameType(c.header[4]), *c.received, nil
 }
 
+// ReadMessage decodes the next frame, which must be a FrameMessage, into message.
+func (c *Conn) ReadMessage(message interface{ UnmarshalVT(encoded []byte) error }) error {
+	frameType, payload, err := c.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frameType != FrameMessage {
+		return fmt.Errorf("frame type is %d, expected %d", frameType, FrameMessage)
+	}
+	return message.UnmarshalVT(payload)
+}
+
 // LastReceived returns when the last frame arrived, on clock.ReadProcessClock.
 func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.lastReceived.Load()) }
 

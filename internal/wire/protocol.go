@@ -29,6 +29,8 @@ const (
 	FrameSegment FrameType = 2
 	// FrameRouted holds a source route and a body, on a link.
 	FrameRouted FrameType = 3
+	// FrameHeartbeat shows that a link works.
+	FrameHeartbeat FrameType = 4
 )
 
 // MaxSegmentSize bounds a stream segment, header included.

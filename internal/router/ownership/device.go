@@ -39,6 +39,7 @@ type Device struct {
 	accepted        map[uint64]*egressCircuit
 	lastChannel     uint64
 	terminatorCount int
+	detached        bool
 }
 
 // SendClose tells the device that channel is closed.

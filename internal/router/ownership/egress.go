@@ -259,6 +259,7 @@ func (t *Egress) CloseChannel(device *Device, channel uint64, reason *apiv1.Erro
 // DetachDevice withdraws the terminators of a host that disconnected and closes
 // their circuits. The streams can resume.
 func (t *Egress) DetachDevice(device *Device) {
+	device.detached = true
 	if device.terminatorCount > 0 {
 		for binding := range iterateSorted(t.terminators) {
 			t.Unbind(device, binding)

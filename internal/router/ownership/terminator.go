@@ -22,6 +22,9 @@ type terminator struct {
 // connection before the router notices that the old one is dead.
 func (t *Egress) Bind(device *Device, presence *wirev1.Presence, index uint64) error {
 	binding := ids.Binding(presence.Binding)
+	if device.detached {
+		return apierror.New(apierror.Unavailable, "the host has disconnected")
+	}
 	if device.terminatorCount >= maxTerminatorCount {
 		return apierror.New(apierror.InvalidArgument, "the host has reached the limit of %d terminators", maxTerminatorCount)
 	}

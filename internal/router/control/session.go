@@ -1,0 +1,80 @@
+package control
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// A controller sends its status every 500 ms. After suspectTimeout it gets
+	// no new request, after silenceTimeout it loses its circuits, and after
+	// closeTimeout its connection.
+	suspectTimeout    = 800 * time.Millisecond
+	silenceTimeout    = 1500 * time.Millisecond
+	closeTimeout      = 5 * time.Second
+	heartbeatInterval = time.Second
+	// freshAge is five missed lease renewals.
+	freshAge       = 5 * time.Second
+	requestTimeout = 5 * time.Second
+	minHedgeMargin = 20 * time.Millisecond
+	maxHedgeMargin = 150 * time.Millisecond
+)
+
+var limits = wire.Limits{MaxFrameSize: 64 << 20, MaxQueueSize: 16 << 20}
+
+// session is one connection to a controller. Its mutable fields are guarded by Pool.mutex.
+type session struct {
+	id     ids.Controller
+	number uint64
+	conn   *wire.Conn
+	// preference orders equally near controllers. It is random for each router,
+	// which spreads the routers of a region over its controllers.
+	preference uint64
+
+	// status is nil until the controller has answered Hello.
+	status   *wirev1.Status
+	requests map[uint64]pendingRequest
+	// overdueAt is when a request was last found unanswered in complete silence.
+	overdueAt, heartbeatAt clock.Instant
+	// These are the estimators of RFC 6298, and the least sample.
+	smoothedLatency, latencyDeviation, minLatency time.Duration
+}
+
+type pendingRequest struct {
+	sentAt clock.Instant
+	handle func(*wirev1.ControllerMessage)
+	// timed says that the latency is typical of a call.
+	timed bool
+}
+
+func (s *session) isResponsive(now clock.Instant) bool {
+	return s.status.GetReady() && now.Sub(s.conn.LastReceived()) < silenceTimeout
+}
+
+func (s *session) isSuspect(now clock.Instant) bool {
+	lastReceived := s.conn.LastReceived()
+	return lastReceived < s.overdueAt || now.Sub(lastReceived) >= suspectTimeout
+}
+
+func (s *session) isFresh() bool {
+	return s.status.AgeMs >= 0 && s.status.AgeMs < freshAge.Milliseconds()
+}
+
+func (s *session) recordLatency(sample time.Duration) {
+	if s.minLatency == 0 {
+		s.smoothedLatency, s.latencyDeviation, s.minLatency = sample, sample/8, sample
+		return
+	}
+	s.latencyDeviation += ((s.smoothedLatency - sample).Abs() - s.latencyDeviation) / 4
+	s.smoothedLatency += (sample - s.smoothedLatency) / 8
+	s.minLatency = min(s.minLatency, sample)
+}
+
+func (s *session) hedgeDelay() time.Duration {
+	margin := s.smoothedLatency - s.minLatency + 4*s.latencyDeviation
+	return s.minLatency + min(max(margin, minHedgeMargin), maxHedgeMargin)
+}
