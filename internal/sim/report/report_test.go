@@ -1,0 +1,130 @@
+package report
+
+import (
+	"encoding/json"
+	"encoding/xml"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+)
+
+const markup = `<script>alert("&")</script>`
+
+// newHistory has 1,000 warm connects in after_fire, with latencies of 1 to 1,000 ms.
+func newHistory() *history.History {
+	h := &history.History{
+		FileCount: 1,
+		Runs: []history.Run{{
+			Scenario: markup, Duration: 100 * time.Second, SessionTTL: 10 * time.Minute, MaxIsolation: 10 * time.Minute,
+			FileCount: 1, RequiredChecks: []string{"P3"},
+			Windows:     []history.Window{{Name: headlineWindow, Start: 30 * time.Second, End: 90 * time.Second}},
+			Controllers: []history.Controller{{ID: 1, Name: markup}, {ID: 2}, {ID: 3}},
+		}},
+		Faults: []history.Fault{{Kind: history.FaultPowerOff, Description: markup, Start: 30 * time.Second, End: history.Forever, Controllers: []ids.Controller{1, 2}}},
+		Ownerships: []history.Ownership{
+			{At: time.Second, Controller: 1, LiveChange: 1000},
+			{At: 32 * time.Second, Controller: 1, Orphaned: 1000, LiveChange: -1000},
+			{At: 32 * time.Second, Controller: 3, LiveChange: 1000},
+		},
+		ProcessSamples: []history.ProcessSample{{At: 29 * time.Second, Controller: 3, RSSBytes: 1_000_000}, {At: 40 * time.Second, Controller: 3, RSSBytes: 1_150_000}},
+		Writes:         []history.Write{{Value: 1, Start: 40 * time.Second, End: 40*time.Second + 300*time.Millisecond, Code: apierror.NoQuorum}},
+	}
+	for index := range time.Duration(1000) {
+		h.Connects = append(h.Connects, history.Connect{Start: 30*time.Second + index*60*time.Millisecond, Latency: (index + 1) * time.Millisecond})
+	}
+	h.Connects = append(h.Connects, history.Connect{Start: 90 * time.Second, Latency: time.Hour})
+	return h
+}
+
+func TestFiguresAndTargets(t *testing.T) {
+	result := Build(newHistory())
+	expected := map[string]string{
+		"T1": "missed: warm p99.9 999 ms, p99 990 ms, 0 of 1000 failed",
+		"T2": "met: worst window with 1: 100.000%",
+		"T3": "met: 1000 circuits 2000 ms after the fault, 100 ms after detection",
+		"T4": "not_run: ", "T5": "not_run: ", "T8": "not_run: ",
+		"T6": "met: slowest of 1: 300 ms",
+		"T7": "met: 1 MiB with 1000 circuits; 150 bytes for each added circuit",
+	}
+	for _, target := range result.Targets {
+		if actual := target.Status + ": " + target.Figure; actual != expected[target.Name] {
+			t.Errorf("%s = %q, expected %q", target.Name, actual, expected[target.Name])
+		}
+	}
+	if !result.Passed() {
+		t.Errorf("a missed target failed the run: %v %v", result.Failures, result.VoidReasons)
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	changeConnects := func(count int, change func(*history.Connect)) func(*history.History) {
+		return func(h *history.History) {
+			for index := range count {
+				change(&h.Connects[index])
+			}
+		}
+	}
+	for _, testCase := range []struct {
+		expected string
+		change   func(*history.History)
+	}{
+		{"PASS\n", changeConnects(5, func(connect *history.Connect) { connect.Ineligible = true })},
+		{"VOID\n  void: 6 of 1001", changeConnects(6, func(connect *history.Connect) { connect.Ineligible = true })},
+		{"VOID\n  void: the generator", changeConnects(11, func(connect *history.Connect) { connect.Lag = 11 * time.Millisecond })},
+		{"VOID\n  void: found 0", func(h *history.History) { h.FileCount = 0 }},
+		{"VOID\n  void: history file a", func(h *history.History) { h.Truncated = []string{"a"} }},
+		{"FAIL\n  check P5", changeConnects(1, func(connect *history.Connect) { connect.WrongReply = true })},
+		{"FAIL\n  required check F3", func(h *history.History) { h.Runs[0].RequiredChecks = []string{"F3"} }},
+		{"FAIL\n  at 1s: crash", func(h *history.History) { h.Incidents = []history.Incident{{At: time.Second, Description: "crash"}} }},
+	} {
+		h := newHistory()
+		testCase.change(h)
+		result := Build(h)
+		var summary strings.Builder
+		if err := result.WriteSummary(&summary); err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(summary.String(), testCase.expected) || result.Passed() != (testCase.expected == "PASS\n") {
+			t.Errorf("Passed = %t, expected %q in:\n%s", result.Passed(), testCase.expected, &summary)
+		}
+	}
+}
+
+func TestSave(t *testing.T) {
+	h, directory := newHistory(), t.TempDir()
+	h.Connects[0].Code, h.Connects[1].Code = apierror.NoPath, apierror.NoPath
+	if err := Build(h).Save(directory); err != nil {
+		t.Fatal(err)
+	}
+	readFile := func(name string) []byte {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return content
+	}
+	var decoded struct {
+		Windows map[string]map[string]map[string]*float64
+	}
+	if err := json.Unmarshal(readFile("report.json"), &decoded); err != nil {
+		t.Fatal(err)
+	}
+	warm := decoded.Windows[headlineWindow]["warm"]
+	if tail, present := warm["p999_ms"]; !present || tail != nil || *warm["p99_ms"] != 992 || *warm["failed"] != 2 || *warm["attempted"] != 1000 {
+		t.Errorf("expected a null p999_ms, p99_ms=992 and 2 of 1000 failed in %s", readFile("report.json"))
+	}
+	if err := xml.Unmarshal(readFile("latency.svg"), new(struct{})); err != nil {
+		t.Errorf("latency.svg is not XML: %v", err)
+	}
+	for _, name := range []string{"report.html", "latency.svg"} {
+		if content := string(readFile(name)); strings.Contains(content, "<script") || !strings.Contains(content, "&lt;script") || strings.Contains(content, "NaN") {
+			t.Errorf("%s has NaN, or does not show the scenario's text as text", name)
+		}
+	}
+}
