@@ -1,0 +1,122 @@
+package auth
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// DialGrant is an allowed dial.
+type DialGrant struct {
+	Identity      store.Identity
+	Service       *apiv1.Service
+	SessionExpiry time.Time
+}
+
+// AuthorizeDial decides a dial that arrived through ingress.
+func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest) (DialGrant, error) {
+	if err := state.CheckLease(lease.Dial); err != nil {
+		return DialGrant{}, err
+	}
+	identity, err := state.AuthenticateDevice(request.Device)
+	if err != nil {
+		return DialGrant{}, err
+	}
+	expiry, err := a.verifySession(state, &identity, request.Token)
+	if err != nil {
+		return DialGrant{}, err
+	}
+	// A missing service and a forbidden one get the same answer, so that a device cannot list names.
+	service := state.Snapshot.ServiceByName(request.Service)
+	if service == nil || !state.Snapshot.CanDial(identity.ID, ids.Service(service.Id)) {
+		return DialGrant{}, state.NewError(apierror.PermissionDenied, "no dial policy allows identity %q to dial service %.256q", identity.Name, request.Service)
+	}
+	return DialGrant{Identity: identity, Service: service, SessionExpiry: expiry}, state.authorizeRouterUse(&identity, ingress)
+}
+
+// AuthorizeBind decides a bind through routerID. It needs no session and no lease.
+func (s *State) AuthorizeBind(routerID ids.Router, request *wirev1.BindRequest) (*wirev1.BindReply, error) {
+	if err := s.CheckLease(lease.Bind); err != nil {
+		return nil, err
+	}
+	identity, err := s.AuthenticateDevice(request.Device)
+	if err != nil {
+		return nil, err
+	}
+	service := s.Snapshot.ServiceByName(request.Service)
+	if service == nil || !s.Snapshot.CanBind(identity.ID, ids.Service(service.Id)) {
+		return nil, s.NewError(apierror.PermissionDenied, "no bind policy allows identity %q to bind service %.256q", identity.Name, request.Service)
+	}
+	if err := s.authorizeRouterUse(&identity, routerID); err != nil {
+		return nil, err
+	}
+	return &wirev1.BindReply{ServiceId: service.Id, Index: s.Snapshot.Index()}, nil
+}
+
+// CanHost reports whether host, with the key that starts with keyPrefix, may
+// bind service through egress.
+func (s *State) CanHost(host ids.Identity, keyPrefix uint64, service ids.Service, egress ids.Router) bool {
+	identity, found := s.Snapshot.Identity(host)
+	return found && identity.KeyPrefix() == keyPrefix && !s.Blocks.Contains(host) &&
+		s.Snapshot.CanBind(host, service) && s.Snapshot.CanUseRouter(host, egress)
+}
+
+// Access is the decision that keeps a circuit authorized.
+type Access struct {
+	// Index is the log index that authorized the circuit.
+	Index     uint64
+	KeyPrefix uint64
+	// Identity is 0 for a terminator. KeyPrefix is then the host's.
+	Identity ids.Identity
+	Service  ids.Service
+	// Host is 0 for a terminator that the egress hosts.
+	Host ids.Identity
+}
+
+// DecodeAccess returns the zero Access for nil.
+func DecodeAccess(message *wirev1.Access) Access {
+	return Access{
+		Index:     message.GetIndex(),
+		KeyPrefix: message.GetIdentityKeyPrefix(),
+		Identity:  ids.Identity(message.GetIdentityId()),
+		Service:   ids.Service(message.GetServiceId()),
+		Host:      ids.Identity(message.GetHostId()),
+	}
+}
+
+// IsRevoked reports whether access must end. A controller that is behind
+// access.Index denies only blocked identities. ingress is 0 if unknown. The
+// caller checks a terminator that the egress hosts.
+func (s *State) IsRevoked(access *Access, ingress, egress ids.Router) bool {
+	if s.Blocks.Contains(access.Identity) || s.Blocks.Contains(access.Host) {
+		return true
+	}
+	snapshot := s.Snapshot
+	if snapshot.Index() < access.Index {
+		return false
+	}
+	if access.Identity == 0 && access.Host != 0 {
+		return !s.CanHost(access.Host, access.KeyPrefix, access.Service, egress)
+	}
+	if access.Identity != 0 {
+		identity, found := snapshot.Identity(access.Identity)
+		if !found || identity.KeyPrefix() != access.KeyPrefix || !snapshot.CanDial(access.Identity, access.Service) ||
+			ingress != 0 && !snapshot.CanUseRouter(access.Identity, ingress) {
+			return true
+		}
+	}
+	if access.Host == 0 {
+		return false
+	}
+	host, found := snapshot.Identity(access.Host)
+	if !found || host.KeyIndex > access.Index || !snapshot.CanBind(access.Host, access.Service) {
+		return true
+	}
+	// A deleted egress loses its links. That is no denial, so its streams can resume elsewhere.
+	return !snapshot.CanUseRouter(access.Host, egress) && snapshot.Router(egress) != nil
+}

@@ -1,0 +1,116 @@
+// Package auth decides who a device is and what it may do, from one immutable
+// snapshot. Nothing in it writes to disk or calls a peer.
+package auth
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// indexWaitTimeout bounds the wait of a read whose min_index is ahead.
+const indexWaitTimeout = 200 * time.Millisecond
+
+// Lease reports the controller's condition without blocking.
+type Lease interface {
+	Status() lease.Status
+}
+
+// Authority is safe for concurrent use.
+type Authority struct {
+	clusterID   string
+	store       *store.Store
+	lease       Lease
+	credentials atomic.Pointer[pki.Credentials]
+	blocks      atomic.Pointer[Blocks]
+	signer      atomic.Pointer[signer]
+	sessions    *sessionCache
+	beacons     beaconCache
+}
+
+// signer caches the choice of signing key for one version of the membership.
+type signer struct {
+	member *apiv1.Controller
+	key    token.SigningKey
+}
+
+// New returns the Authority of the controller that holds credentials.
+func New(credentials *pki.Credentials, configuration *store.Store, leaseSource Lease) *Authority {
+	authority := &Authority{clusterID: credentials.ClusterID, store: configuration, lease: leaseSource, sessions: newSessionCache()}
+	authority.credentials.Store(credentials)
+	authority.blocks.Store(&Blocks{})
+	authority.signer.Store(&signer{})
+	return authority
+}
+
+// SetCredentials replaces the issuer of certificates. The node key must not change.
+func (a *Authority) SetCredentials(credentials *pki.Credentials) { a.credentials.Store(credentials) }
+
+// SetBlocks replaces the set of identities that are blocked without a commit.
+func (a *Authority) SetBlocks(identities []ids.Identity) { a.blocks.Store(newBlocks(identities)) }
+
+// ReadState returns the input of one decision. It takes no lock.
+func (a *Authority) ReadState() State {
+	// The lease vouches only for snapshots that were published before it was read.
+	status := a.lease.Status()
+	return State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
+}
+
+// WaitForIndex returns a snapshot at minIndex or later, or STALE_REPLICA after a short wait.
+func (a *Authority) WaitForIndex(ctx context.Context, minIndex uint64) (*store.Snapshot, error) {
+	if snapshot := a.store.Current(); snapshot.Index() >= minIndex {
+		return snapshot, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, indexWaitTimeout)
+	defer cancel()
+	for {
+		changed := a.store.Changed()
+		snapshot := a.store.Current()
+		if err := checkIndex(snapshot, minIndex); err == nil || ctx.Err() != nil {
+			return snapshot, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func checkIndex(snapshot *store.Snapshot, minIndex uint64) error {
+	if snapshot.Index() < minIndex {
+		return apierror.New(apierror.StaleReplica, "the controller is behind: index=%d min_index=%d",
+			snapshot.Index(), minIndex).WithIndex(snapshot.Index())
+	}
+	return nil
+}
+
+// selectSigningKey returns this controller's committed key with the greatest ID.
+func (a *Authority) selectSigningKey(snapshot *store.Snapshot) (token.SigningKey, error) {
+	credentials := a.credentials.Load()
+	member := snapshot.Controller(ids.Controller(credentials.ID))
+	current := a.signer.Load()
+	if current.member != member {
+		current = &signer{member: member}
+		for _, committed := range member.GetSigningKeys() {
+			private := credentials.SigningKey(committed.Id)
+			if committed.Id >= current.key.ID.Key && bytes.Equal(private.Public().(ed25519.PublicKey), committed.PublicKey) {
+				current.key = token.SigningKey{ID: token.KeyID{Controller: ids.Controller(credentials.ID), Key: committed.Id}, Private: private}
+			}
+		}
+		a.signer.Store(current)
+	}
+	if current.key.Private == nil {
+		return token.SigningKey{}, apierror.New(apierror.NotReady, "controller %q has no committed signing key", credentials.Name)
+	}
+	return current.key, nil
+}

@@ -1,0 +1,85 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxBeaconAge bounds how long a router can replay a login proof. It is twice
+// the longest keepalive interval, at which a device hears a new beacon.
+const maxBeaconAge = 2 * time.Minute
+
+// beaconCache holds the verified beacons of the last maxBeaconAge. Only
+// controllers sign beacons, twice a second each, which bounds its size.
+type beaconCache struct {
+	// mutex is a leaf.
+	mutex    sync.RWMutex
+	verified map[verifiedBeacon]struct{}
+}
+
+type verifiedBeacon struct {
+	timeMs    int64
+	key       token.KeyID
+	publicKey [ed25519.PublicKeySize]byte
+	signature [ed25519.SignatureSize]byte
+}
+
+// SignBeacon returns nil while cluster time or the signing key is unknown.
+func (a *Authority) SignBeacon(state *State) *wirev1.Beacon {
+	key, _ := a.selectSigningKey(state.Snapshot)
+	if key.Private == nil || !state.Status.Ready || state.Status.ClusterTime.IsZero() {
+		return nil
+	}
+	return token.SignBeacon(key, a.clusterID, state.Status.ClusterTime)
+}
+
+func (a *Authority) verifyBeacon(state *State, beacon *wirev1.Beacon) error {
+	if len(beacon.GetSignature()) != ed25519.SignatureSize {
+		return state.NewError(apierror.Unauthenticated, "the login has no signed beacon")
+	}
+	if offset := state.Status.ClusterTime.Sub(time.UnixMilli(beacon.TimeMs)).Abs(); offset > maxBeaconAge {
+		return state.NewError(apierror.Unauthenticated, "the beacon is not recent: offset=%s limit=%s", offset, maxBeaconAge)
+	}
+	key := token.KeyID{Controller: ids.Controller(beacon.ControllerId), Key: beacon.KeyId}
+	publicKey := state.Snapshot.SigningKey(key.Controller, key.Key)
+	if len(publicKey) != ed25519.PublicKeySize {
+		return state.NewError(apierror.UnknownKey, "signing key %s of the beacon is not committed", key)
+	}
+	entry := verifiedBeacon{beacon.TimeMs, key, [ed25519.PublicKeySize]byte(publicKey), [ed25519.SignatureSize]byte(beacon.Signature)}
+	if a.beacons.contains(entry) {
+		return nil
+	}
+	if !token.VerifyBeacon(publicKey, a.clusterID, beacon) {
+		return state.NewError(apierror.Unauthenticated, "the beacon has an invalid signature")
+	}
+	a.beacons.insert(entry, state.Status.ClusterTime)
+	return nil
+}
+
+func (c *beaconCache) contains(entry verifiedBeacon) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	_, found := c.verified[entry]
+	return found
+}
+
+func (c *beaconCache) insert(entry verifiedBeacon, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.verified == nil {
+		c.verified = map[verifiedBeacon]struct{}{}
+	}
+	oldestMs := now.Add(-maxBeaconAge).UnixMilli()
+	for cached := range c.verified {
+		if cached.timeMs < oldestMs {
+			delete(c.verified, cached)
+		}
+	}
+	c.verified[entry] = struct{}{}
+}

@@ -1,0 +1,114 @@
+package auth
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Blocks is an immutable set of identities that are denied without a commit.
+type Blocks struct {
+	identities map[ids.Identity]struct{}
+}
+
+func newBlocks(identities []ids.Identity) *Blocks {
+	blocks := &Blocks{identities: make(map[ids.Identity]struct{}, len(identities))}
+	for _, id := range identities {
+		blocks.identities[id] = struct{}{}
+	}
+	return blocks
+}
+
+// Contains reports whether id is blocked.
+func (b *Blocks) Contains(id ids.Identity) bool {
+	_, found := b.identities[id]
+	return found
+}
+
+// All yields the blocked identities in no particular order.
+func (b *Blocks) All() iter.Seq[ids.Identity] { return maps.Keys(b.identities) }
+
+// State is everything that one decision depends on.
+type State struct {
+	Status   lease.Status
+	Snapshot *store.Snapshot
+	Blocks   *Blocks
+}
+
+// Limits returns the committed limits.
+func (s *State) Limits() lease.Limits {
+	return lease.Limits{SessionTTL: s.Snapshot.SessionTTL(), MaxIsolation: s.Snapshot.MaxIsolation()}
+}
+
+// CheckLease applies the degraded-mode table to operation.
+func (s *State) CheckLease(operation lease.Operation) error {
+	return lease.Check(operation, s.Status, s.Limits())
+}
+
+// NewError returns an error that was decided at the snapshot's index.
+func (s *State) NewError(code apierror.Code, format string, arguments ...any) error {
+	err := apierror.New(code, format, arguments...)
+	err.Index = s.Snapshot.Index()
+	return err
+}
+
+// NewDevice describes the holder of a verified client certificate.
+func NewDevice(peer pki.Peer) (*wirev1.Device, error) {
+	if peer.Role != pki.RoleIdentity {
+		return nil, apierror.New(apierror.Unauthenticated, "certificate role is %q, expected %q", peer.Role, pki.RoleIdentity)
+	}
+	return &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}, nil
+}
+
+// AuthenticateDevice checks a presented key against committed state and blocks.
+func (s *State) AuthenticateDevice(device *wirev1.Device) (store.Identity, error) {
+	identity, found := s.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
+	switch {
+	case !found:
+		return store.Identity{}, s.NewError(apierror.Unauthenticated, "identity_id=%d does not exist", device.GetIdentityId())
+	case !identity.HasKey(device.PublicKey):
+		return store.Identity{}, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
+	case identity.Blocked || s.Blocks.Contains(identity.ID):
+		return store.Identity{}, s.NewError(apierror.PermissionDenied, "identity %q is blocked", identity.Name)
+	}
+	return identity, s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs))
+}
+
+// AuthenticateRouter checks a router's certificate against committed state.
+func (s *State) AuthenticateRouter(peer pki.Peer) (*apiv1.Router, error) {
+	router := s.Snapshot.Router(ids.Router(peer.ID))
+	switch {
+	case peer.Role != pki.RoleRouter:
+		return nil, s.NewError(apierror.Unauthenticated, "certificate role is %q, expected %q", peer.Role, pki.RoleRouter)
+	case router == nil:
+		return nil, s.NewError(apierror.Unauthenticated, "router %q does not exist", peer.Name)
+	case !bytes.Equal(router.PublicKey, peer.PublicKey):
+		return nil, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of router %q", router.Name)
+	}
+	return router, s.checkCertificateExpiry(router.Name, peer.NotAfter)
+}
+
+// Without cluster time the lease table allows only operations that issue nothing.
+func (s *State) checkCertificateExpiry(name string, expiry time.Time) error {
+	if now := s.Status.ClusterTime; !now.IsZero() && now.After(expiry) {
+		return s.NewError(apierror.Unauthenticated, "the certificate of %q expired at %s", name, expiry.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (s *State) authorizeRouterUse(identity *store.Identity, routerID ids.Router) error {
+	if !s.Snapshot.CanUseRouter(identity.ID, routerID) {
+		return s.NewError(apierror.PermissionDenied, "no use_router policy allows identity %q to use router %q",
+			identity.Name, s.Snapshot.Router(routerID).GetName())
+	}
+	return nil
+}

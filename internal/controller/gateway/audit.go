@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Values of AuditEvent.Kind.
+const (
+	AuditLogin      = "login"
+	AuditDenial     = "denial"
+	AuditTakeover   = "takeover"
+	AuditRevocation = "revocation"
+)
+
+const maxAuditedNameLength = 256
+
+// AuditEvent leaves empty the fields that do not apply.
+type AuditEvent struct {
+	Kind string
+	// Operation is the request that was allowed or denied.
+	Operation string
+	Identity  string
+	Router    string
+	// Service is as the device wrote it, and may not exist.
+	Service string
+	// Count is the number of circuits of a takeover or a revocation.
+	Count int
+	Index uint64
+	Err   error
+}
+
+func (g *Gateway) emitAudit(event AuditEvent) {
+	if g.audit != nil {
+		g.audit(event)
+	}
+}
+
+// auditDecision reports logins and denials.
+func (g *Gateway) auditDecision(state *auth.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
+	event := AuditEvent{Kind: AuditDenial, Operation: operationNames[kind], Router: routerName, Index: state.Snapshot.Index(), Err: err}
+	switch code := apierror.CodeOf(err); {
+	case code == 0 && kind == operationLogin:
+		event.Kind = AuditLogin
+	case code != apierror.PermissionDenied && code != apierror.Unauthenticated:
+		return
+	}
+	identity, _ := state.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
+	event.Identity, event.Service = identity.Name, service[:min(len(service), maxAuditedNameLength)]
+	g.emitAudit(event)
+}

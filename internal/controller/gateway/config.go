@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const maxConfigPause = 500 * time.Millisecond
+
+// configDigest identifies the content of a RouterConfig. It omits the index,
+// so that a change is sent only to the routers that it affects.
+type configDigest struct {
+	clusterEpoch uint64
+	content      [sha256.Size]byte
+}
+
+// readPlan returns a plan that is at least as recent as snapshot.
+func (g *Gateway) readPlan(snapshot *store.Snapshot) *routing.Plan {
+	index := routing.ComputePlanIndex(snapshot)
+	if plan := g.plan.Load(); plan.Index() >= index {
+		return plan
+	}
+	g.planMutex.Lock()
+	defer g.planMutex.Unlock()
+	if g.plan.Load().Index() < index {
+		g.plan.Store(routing.NewPlan(snapshot))
+	}
+	return g.plan.Load()
+}
+
+// runConfigLoop pushes changed configurations. Only transit routers are
+// dialed, so the connection of an edge router starts no round.
+func (g *Gateway) runConfigLoop() {
+	var pushed *routing.Plan
+	g.runOnChange(g.configTrigger, maxConfigPause, func() {
+		g.network.SetRouters(g.store)
+		plan := g.readPlan(g.store.Current())
+		if !g.configStale.Swap(false) && plan == pushed {
+			return
+		}
+		pushed = plan
+		for _, conn := range g.listConnections() {
+			conn.pushConfig()
+		}
+	})
+}
+
+// invalidateConfigs is for changes that the store does not announce.
+func (g *Gateway) invalidateConfigs() {
+	g.configStale.Store(true)
+	g.configTrigger.signal()
+}
+
+func (c *connection) pushConfig() {
+	c.configMutex.Lock()
+	defer c.configMutex.Unlock()
+	g := c.gateway
+	state := g.authority.ReadState()
+	if c.ingress == nil || state.CheckLease(lease.Maintain) != nil {
+		return
+	}
+	plan := g.readPlan(state.Snapshot)
+	config := g.network.BuildRouterConfig(plan, c.id)
+	if config == nil {
+		return
+	}
+	config.Roots = g.authority.ListRoots(state.Snapshot)
+	// Marshaling fails only for required fields, and proto3 has none.
+	encoded, _ := config.MarshalVT()
+	if digest := (configDigest{plan.ClusterEpoch(), sha256.Sum256(encoded)}); digest != c.sentConfig {
+		c.sentConfig, config.Index = digest, plan.Index()
+		c.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Config{Config: config}})
+	}
+}

@@ -1,0 +1,201 @@
+// Package gateway serves routers' control connections: logins, lookups, dials,
+// takeovers and reroutes. It imports neither consensus nor storage, so a
+// stalled disk or a lost quorum cannot delay it.
+package gateway
+
+import (
+	"context"
+	"crypto/ecdh"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxWaitingLookups bounds the lookups that wait for their min_index.
+const maxWaitingLookups = 1024
+
+// Witness exchanges signed facts with consensus. No method may block.
+type Witness interface {
+	// DiskCounter may return nil.
+	DiskCounter() *wirev1.DiskCounter
+	// ClusterEpoch may return nil.
+	ClusterEpoch() *wirev1.ClusterEpoch
+	// ObserveRouter receives the content of each Hello, with signatures unverified.
+	ObserveRouter(ids.Router, *wirev1.DiskCounter, *wirev1.ClusterEpoch)
+}
+
+// Options configures a Gateway. Audit and Logger are optional.
+type Options struct {
+	Credentials *pki.Credentials
+	Store       *store.Store
+	Lease       auth.Lease
+	Witness     Witness
+	// Audit is called on the login and dial paths, and must not block.
+	Audit  func(AuditEvent)
+	Logger *slog.Logger
+}
+
+// Gateway is safe for concurrent use.
+type Gateway struct {
+	id          ids.Controller
+	clusterID   string
+	exchangeKey *ecdh.PrivateKey
+	incarnation ids.Incarnation
+	startedAt   clock.Instant
+	store       *store.Store
+	witness     Witness
+	audit       func(AuditEvent)
+	logger      *slog.Logger
+
+	authority      *auth.Authority
+	network        *routing.Network
+	scheduler      *schedule.Scheduler
+	httpsLanes     [httpsLaneCount]schedule.Lane
+	waitingLookups *semaphore.Weighted
+	ticketKeys     sync.Map // ids.Router to *ticketKey
+	beacon         atomic.Pointer[wirev1.Beacon]
+	metrics        metrics
+
+	// planMutex is a leaf. It serializes the builds of plan.
+	planMutex sync.Mutex
+	plan      atomic.Pointer[routing.Plan]
+
+	configTrigger, sweepTrigger trigger
+	configStale                 atomic.Bool
+	// ingressCount is the number of ingresses ever created.
+	ingressCount atomic.Int64
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// Lock order: mutex, then ingress.mutex, then the locks of routing.Network.
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	ingresses   map[ids.Router]*ingress
+	timeQueries map[uint64]chan<- int64
+}
+
+// trigger wakes a background loop. Signals that arrive during a round share the next.
+type trigger chan struct{}
+
+func (t trigger) signal() {
+	select {
+	case t <- struct{}{}:
+	default:
+	}
+}
+
+// New starts a Gateway with no connections.
+func New(options Options) *Gateway {
+	g := &Gateway{
+		id:          ids.Controller(options.Credentials.ID),
+		clusterID:   options.Credentials.ClusterID,
+		exchangeKey: options.Credentials.ExchangeKey(),
+		incarnation: ids.Incarnation(rand.Uint64() | 1),
+		startedAt:   clock.ReadProcessClock(),
+		store:       options.Store,
+		witness:     options.Witness,
+		audit:       options.Audit,
+		logger:      options.Logger,
+		authority:   auth.New(options.Credentials, options.Store, options.Lease),
+		network:     routing.NewNetwork(),
+		// One processor stays free to poll the network and to run consensus.
+		scheduler:      schedule.New(max(2, runtime.GOMAXPROCS(0)-1)),
+		waitingLookups: semaphore.NewWeighted(maxWaitingLookups),
+		configTrigger:  make(trigger, 1),
+		sweepTrigger:   make(trigger, 1),
+		connections:    map[*connection]struct{}{},
+		ingresses:      map[ids.Router]*ingress{},
+		timeQueries:    map[uint64]chan<- int64{},
+	}
+	if g.logger == nil {
+		g.logger = slog.Default()
+	}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	initial := g.authority.ReadState()
+	g.plan.Store(routing.NewPlan(initial.Snapshot))
+	g.network.SetRouters(g.store)
+	g.tasks.Go(g.runStatusLoop)
+	g.tasks.Go(g.runConfigLoop)
+	g.tasks.Go(func() { g.runSweepLoop(initial) })
+	return g
+}
+
+// Close ends every connection and waits for the gateway's goroutines.
+func (g *Gateway) Close() {
+	g.mutex.Lock()
+	g.cancel()
+	g.mutex.Unlock()
+	for _, conn := range g.listConnections() {
+		conn.wire.Close()
+	}
+	g.scheduler.Close()
+	g.tasks.Wait()
+}
+
+// SetCredentials replaces the issuer of certificates. The node key must not change.
+func (g *Gateway) SetCredentials(credentials *pki.Credentials) {
+	g.authority.SetCredentials(credentials)
+}
+
+// SetBlocks replaces the set of identities that are blocked without a commit.
+// New requests are denied when it returns, and live circuits close soon after.
+func (g *Gateway) SetBlocks(identities []ids.Identity) {
+	g.authority.SetBlocks(identities)
+	g.sweepTrigger.signal()
+}
+
+// IsBlocked reports whether the last SetBlocks listed id.
+func (g *Gateway) IsBlocked(id ids.Identity) bool {
+	return g.authority.ReadState().Blocks.Contains(id)
+}
+
+func (g *Gateway) listConnections() []*connection {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Keys(g.connections))
+}
+
+func (g *Gateway) listIngresses() []*ingress {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Values(g.ingresses))
+}
+
+// runOnChange calls round after each change of the store, each signal, and at
+// least once a second. A pause of four times the last round's duration, at
+// most maxPause, bounds its share of the processors under a stream of writes.
+func (g *Gateway) runOnChange(wake trigger, maxPause time.Duration, round func()) {
+	const minPause = 10 * time.Millisecond
+	for g.ctx.Err() == nil {
+		changed, startedAt := g.store.Changed(), time.Now()
+		round()
+		select {
+		case <-time.After(min(minPause+4*time.Since(startedAt), maxPause)):
+		case <-g.ctx.Done():
+		}
+		select {
+		case <-changed:
+		case <-wake:
+		case <-time.After(time.Second):
+		case <-g.ctx.Done():
+		}
+	}
+}

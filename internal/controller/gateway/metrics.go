@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+type operation uint8
+
+const (
+	operationLogin operation = iota
+	operationLookup
+	operationDial
+	operationBind
+	operationDelegate
+	operationReroute
+	operationRelease
+	operationDigest
+	operationRevalidate
+	operationRenew
+	operationCount
+)
+
+var operationNames = [operationCount]string{
+	"login", "lookup", "dial", "bind", "delegate", "reroute", "release", "digest", "revalidate", "renew",
+}
+
+// LatencyBounds holds the inclusive upper bounds of OperationStats.Buckets.
+var LatencyBounds = latencyBounds[:]
+
+var latencyBounds = [...]time.Duration{
+	100 * time.Microsecond, 250 * time.Microsecond, 500 * time.Microsecond,
+	time.Millisecond, 2500 * time.Microsecond, 5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond,
+	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second,
+}
+
+const (
+	// metricsShardCount keeps workers from contending for one counter's cache line.
+	metricsShardCount = 32
+	// codeCount exceeds every apierror.Code.
+	codeCount = 32
+)
+
+type metrics struct {
+	shards                                               [metricsShardCount]metricsShard
+	delegatedCircuits, reroutedCircuits, revokedCircuits atomic.Uint64
+}
+
+type metricsShard [operationCount]struct {
+	buckets  [len(latencyBounds) + 1]atomic.Uint64
+	sum      atomic.Int64
+	outcomes [codeCount]atomic.Uint64
+}
+
+func (m *metrics) selectShard(id uint32) *metricsShard { return &m.shards[id%metricsShardCount] }
+
+func (s *metricsShard) observe(kind operation, err error, arrivedAt clock.Instant) {
+	counters, latency := &s[kind], clock.ReadProcessClock().Sub(arrivedAt)
+	bucket, _ := slices.BinarySearch(LatencyBounds, latency)
+	counters.buckets[bucket].Add(1)
+	counters.sum.Add(int64(latency))
+	counters.outcomes[apierror.CodeOf(err)%codeCount].Add(1)
+}
+
+// Stats holds gauges, and counters since the gateway started.
+type Stats struct {
+	ConnectedRouters, Circuits, CachedTokens, QueuedRequests int
+	DelegatedCircuits, ReroutedCircuits, RevokedCircuits     uint64
+	Operations                                               []OperationStats
+}
+
+// OperationStats counts one kind of request. Latency runs from its arrival to its reply.
+type OperationStats struct {
+	Name string
+	// Outcomes counts successes under code 0.
+	Outcomes map[apierror.Code]uint64
+	// Buckets is not cumulative, and has one more entry than LatencyBounds.
+	Buckets []uint64
+	Sum     time.Duration
+}
+
+// Stats takes time proportional to the number of routers.
+func (g *Gateway) Stats() Stats {
+	stats := Stats{
+		CachedTokens:      g.authority.CachedTokenCount(),
+		QueuedRequests:    g.scheduler.QueuedCount(),
+		DelegatedCircuits: g.metrics.delegatedCircuits.Load(),
+		ReroutedCircuits:  g.metrics.reroutedCircuits.Load(),
+		RevokedCircuits:   g.metrics.revokedCircuits.Load(),
+	}
+	for _, router := range g.listIngresses() {
+		router.mutex.Lock()
+		stats.Circuits += router.table.Len()
+		if router.conn != nil {
+			stats.ConnectedRouters++
+		}
+		router.mutex.Unlock()
+	}
+	for kind := range operationCount {
+		stats.Operations = append(stats.Operations, g.metrics.sumOperation(kind))
+	}
+	return stats
+}
+
+func (m *metrics) sumOperation(kind operation) OperationStats {
+	total := OperationStats{Name: operationNames[kind], Outcomes: map[apierror.Code]uint64{0: 0}, Buckets: make([]uint64, len(latencyBounds)+1)}
+	for shard := range m.shards {
+		counters := &m.shards[shard][kind]
+		total.Sum += time.Duration(counters.sum.Load())
+		for i := range counters.buckets {
+			total.Buckets[i] += counters.buckets[i].Load()
+		}
+		for code := range counters.outcomes {
+			if count := counters.outcomes[code].Load(); count > 0 {
+				total.Outcomes[apierror.Code(code)] += count
+			}
+		}
+	}
+	return total
+}

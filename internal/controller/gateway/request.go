@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// request is a router's message on its way through the scheduler.
+type request struct {
+	conn      *connection
+	arrivedAt clock.Instant
+	operation operation
+	// device and service are set if the message names them.
+	device  *wirev1.Device
+	service string
+	message wirev1.RouterMessage
+}
+
+// submit queues r. Messages that change circuit records share one ordered
+// lane. Of those only dials are shed, because the others repair or free circuits.
+func (r *request) submit(size int) {
+	c := r.conn
+	lane, class, required := &c.circuitLane, schedule.Dial, false
+	switch body := r.message.Body.(type) {
+	case *wirev1.RouterMessage_Dial:
+		r.operation, r.device, r.service = operationDial, body.Dial.Device, body.Dial.Service
+	case *wirev1.RouterMessage_Release:
+		r.operation, required = operationRelease, true
+	case *wirev1.RouterMessage_Digest:
+		r.operation, required = operationDigest, true
+	case *wirev1.RouterMessage_Reroute:
+		r.operation, class, required = operationReroute, schedule.Reroute, true
+	case *wirev1.RouterMessage_Delegate:
+		r.operation, class, required = operationDelegate, schedule.Background, true
+	case *wirev1.RouterMessage_Login:
+		r.operation, r.device, lane, class = operationLogin, body.Login.Device, &c.loginLane, schedule.Login
+	case *wirev1.RouterMessage_Lookup:
+		r.operation, r.device, lane, class = operationLookup, body.Lookup.Device, &c.lookupLane, schedule.Lookup
+	case *wirev1.RouterMessage_Bind:
+		r.operation, r.device, r.service, lane, class = operationBind, body.Bind.Device, body.Bind.Service, &c.lookupLane, schedule.Lookup
+	case *wirev1.RouterMessage_Renew:
+		r.operation, r.device, lane, class = operationRenew, body.Renew.Device, &c.backgroundLane, schedule.Background
+	case *wirev1.RouterMessage_Revalidate:
+		r.operation, lane, class = operationRevalidate, &c.backgroundLane, schedule.Background
+	default:
+		r.sendError(apierror.New(apierror.InvalidArgument, "the message type is unknown or out of order"))
+		return
+	}
+	c.gateway.scheduler.Submit(lane, schedule.Request{
+		Task: r, Class: class, Required: required, Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
+	})
+}
+
+// Refuse implements schedule.Task.
+func (r *request) Refuse(err error) { r.finish(nil, err) }
+
+// Run implements schedule.Task.
+func (r *request) Run() {
+	c, authority := r.conn, r.conn.gateway.authority
+	switch body := r.message.Body.(type) {
+	case *wirev1.RouterMessage_Login:
+		state := authority.ReadState()
+		reply, err := authority.LoginThroughRouter(&state, c.id, body.Login)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Login{Login: reply}}, err)
+	case *wirev1.RouterMessage_Lookup:
+		r.runLookup(body.Lookup)
+	case *wirev1.RouterMessage_Bind:
+		state := authority.ReadState()
+		reply, err := state.AuthorizeBind(c.id, body.Bind)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Bind{Bind: reply}}, err)
+	case *wirev1.RouterMessage_Renew:
+		state := authority.ReadState()
+		reply, err := c.gateway.renewCertificate(&state, c.peer, body.Renew.Device)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Renew{Renew: reply}}, err)
+	case *wirev1.RouterMessage_Revalidate:
+		state := authority.ReadState()
+		reply, err := c.gateway.revalidateAccesses(&state, c.id, body.Revalidate)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: reply}}, err)
+	default:
+		r.runCircuitRequest()
+	}
+}
+
+// runCircuitRequest queues its reply under the ingress's mutex, so that a
+// Revoke never overtakes the reply that made this controller the owner.
+func (r *request) runCircuitRequest() {
+	c := r.conn
+	c.ingress.mutex.Lock()
+	defer c.ingress.mutex.Unlock()
+	if c.ingress.conn != c {
+		return
+	}
+	state := c.gateway.authority.ReadState()
+	switch body := r.message.Body.(type) {
+	case *wirev1.RouterMessage_Dial:
+		reply, err := c.openCircuit(&state, body.Dial)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, err)
+	case *wirev1.RouterMessage_Delegate:
+		reply, err := c.adoptCircuits(&state, body.Delegate)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Delegate{Delegate: reply}}, err)
+	case *wirev1.RouterMessage_Reroute:
+		reply, err := c.rerouteCircuits(&state, body.Reroute)
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Reroute{Reroute: reply}}, err)
+	case *wirev1.RouterMessage_Digest:
+		reply := &wirev1.DigestReply{Digest: c.ingress.table.ComputeDigest(ids.Epoch(body.Digest.BelowEpoch))}
+		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Digest{Digest: reply}}, nil)
+	case *wirev1.RouterMessage_Release:
+		c.ingress.table.Release(body.Release)
+		r.finish(&state, nil)
+	}
+}
+
+// runLookup waits for min_index on a goroutine of its own, so that it holds no worker.
+func (r *request) runLookup(lookup *wirev1.LookupRequest) {
+	g := r.conn.gateway
+	if g.store.Current().Index() >= lookup.MinIndex || !g.waitingLookups.TryAcquire(1) {
+		r.answerLookup(lookup)
+		return
+	}
+	go func() {
+		defer g.waitingLookups.Release(1)
+		// answerLookup reports STALE_REPLICA itself.
+		_, _ = g.authority.WaitForIndex(g.ctx, lookup.MinIndex)
+		r.answerLookup(lookup)
+	}()
+}
+
+func (r *request) answerLookup(lookup *wirev1.LookupRequest) {
+	// Views are large, and a full send queue would close the connection.
+	if r.conn.wire.QueueSize() > maxQueueSize/2 {
+		r.Refuse(schedule.NewOverloadError("the router's send queue is full"))
+		return
+	}
+	authority := r.conn.gateway.authority
+	state := authority.ReadState()
+	reply, err := authority.LookupWithSession(&state, lookup)
+	r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Lookup{Lookup: reply}}, err)
+}
+
+// respond sends reply, or err if that is not nil.
+func (r *request) respond(state *auth.State, reply *wirev1.ControllerMessage, err error) {
+	if err == nil {
+		reply.RequestId = r.message.RequestId
+		r.conn.send(reply)
+	}
+	r.finish(state, err)
+}
+
+// finish sends err, if any, and accounts for r. state is nil if r was shed.
+func (r *request) finish(state *auth.State, err error) {
+	if err != nil {
+		r.sendError(err)
+	}
+	r.conn.metrics.observe(r.operation, err, r.arrivedAt)
+	if state != nil {
+		r.conn.gateway.auditDecision(state, r.operation, r.device, r.conn.peer.Name, r.service, err)
+	}
+}
+
+// sendError drops the error of a message that is not a request.
+func (r *request) sendError(err error) {
+	if r.message.RequestId != 0 {
+		r.conn.send(newErrorMessage(r.message.RequestId, err))
+	}
+}

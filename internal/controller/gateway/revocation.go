@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxSweepPause leaves most of the 2 s revocation bound for the sweeps themselves.
+	maxSweepPause = 250 * time.Millisecond
+	// revokeInterval is how often an unreleased revocation is repeated.
+	revokeInterval = time.Second
+)
+
+// newRevocationCheck judges circuits of ingress, which is 0 if unknown.
+func (g *Gateway) newRevocationCheck(state *auth.State, ingress ids.Router) circuit.RevocationCheck {
+	plan := g.readPlan(state.Snapshot)
+	return func(access auth.Access, egress ids.Router) bool {
+		return state.IsRevoked(&access, ingress, egress) ||
+			access.Host == 0 && state.Snapshot.Index() >= access.Index && !plan.HostsService(egress, access.Service)
+	}
+}
+
+func (g *Gateway) revalidateAccesses(state *auth.State, egress ids.Router, revalidate *wirev1.RevalidateRequest) (*wirev1.RevalidateReply, error) {
+	if err := state.CheckLease(lease.Maintain); err != nil {
+		return nil, err
+	}
+	isRevoked := g.newRevocationCheck(state, 0)
+	reply := &wirev1.RevalidateReply{Index: state.Snapshot.Index()}
+	for i, access := range revalidate.Accesses {
+		if isRevoked(auth.DecodeAccess(access), egress) {
+			reply.Denied = append(reply.Denied, uint32(i))
+		}
+	}
+	return reply, nil
+}
+
+// runSweepLoop revokes the circuits that each change after swept no longer allows.
+func (g *Gateway) runSweepLoop(swept auth.State) {
+	var sweptAt time.Time
+	g.runOnChange(g.sweepTrigger, maxSweepPause, func() {
+		current := g.authority.ReadState()
+		scope := computeScope(&swept, &current)
+		swept = current
+		if scope.IsEmpty() && time.Since(sweptAt) < revokeInterval {
+			return
+		}
+		sweptAt = time.Now()
+		ingresses := g.listIngresses()
+		var sweepers sync.WaitGroup
+		for part := range slices.Chunk(ingresses, 1+len(ingresses)/max(1, runtime.GOMAXPROCS(0)/2)) {
+			sweepers.Go(func() {
+				for _, router := range part {
+					g.sweepIngress(router, scope)
+					runtime.Gosched()
+				}
+			})
+		}
+		sweepers.Wait()
+	})
+}
+
+func computeScope(previous, current *auth.State) *circuit.Scope {
+	scope := &circuit.Scope{}
+	revocations := current.Snapshot.RevocationsSince(previous.Snapshot)
+	if revocations.All {
+		scope.AddAll()
+	}
+	for _, id := range revocations.Identities {
+		scope.AddIdentity(id)
+	}
+	for _, id := range revocations.Services {
+		scope.AddService(id)
+	}
+	// Access that was granted and lost again between the two snapshots is in neither.
+	if current.Snapshot.AccessVersion() != previous.Snapshot.AccessVersion() {
+		scope.AddAuthorizedAfter(previous.Snapshot.Index())
+	}
+	if current.Blocks != previous.Blocks {
+		for id := range current.Blocks.All() {
+			scope.AddIdentity(id)
+		}
+	}
+	return scope
+}
+
+func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) {
+	router.mutex.Lock()
+	defer router.mutex.Unlock()
+	state := g.authority.ReadState()
+	revoked, newCount := router.table.CollectRevoked(scope, g.newRevocationCheck(&state, router.id))
+	if newCount > 0 {
+		g.countRevocations(state.Snapshot.Router(router.id).GetName(), newCount, state.Snapshot.Index())
+	}
+	for batch := range slices.Chunk(revoked, maxBatchLength) {
+		// What does not fit now is sent by the next sweep.
+		if router.conn == nil || router.conn.wire.QueueSize() > maxQueueSize {
+			return
+		}
+		router.conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revoke{
+			Revoke: &wirev1.Revoke{Index: state.Snapshot.Index(), Circuits: batch},
+		}})
+	}
+}
+
+func (g *Gateway) countRevocations(routerName string, count int, index uint64) {
+	g.metrics.revokedCircuits.Add(uint64(count))
+	g.emitAudit(AuditEvent{Kind: AuditRevocation, Router: routerName, Count: count, Index: index})
+}

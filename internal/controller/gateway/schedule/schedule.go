@@ -1,0 +1,294 @@
+// Package schedule runs requests on a fixed number of workers and sheds what
+// they cannot serve in time.
+//
+// Classes share the workers by weight. Within a class, lanes take turns, so a
+// router with a long backlog delays only itself. Because the number of busy
+// goroutines is fixed, Go's run queues stay short, and overload does not delay
+// consensus or heartbeats.
+package schedule
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// Class is a kind of request with a guaranteed share of the workers.
+type Class uint8
+
+// Background covers delegation of intact circuits and other work that no user waits for.
+const (
+	Reroute Class = iota
+	Dial
+	Login
+	Lookup
+	Background
+	classCount
+)
+
+// classes gives each class its weight and the tasks in one turn of a lane.
+// Cheap tasks run in batches, whose replies share one write.
+var classes = [classCount]struct{ weight, turnLength int }{
+	Reroute:    {4, 1},
+	Dial:       {4, maxTurnLength},
+	Login:      {3, 2},
+	Lookup:     {2, maxTurnLength},
+	Background: {1, 1},
+}
+
+const (
+	maxTurnLength = 32
+
+	// A class is congested once it has had a backlog for congestionInterval.
+	// Its queue timeout then falls, so that a burst is absorbed and sustained
+	// overload does not build a standing queue.
+	congestionInterval = 250 * time.Millisecond
+	burstTimeout       = time.Second
+	congestedTimeout   = 25 * time.Millisecond
+
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+
+	// A lane refuses or delays tasks beyond these limits.
+	maxLaneLength = 4096
+	maxLaneSize   = 8 << 20
+	// An identity may fill a quarter of a lane, or congestedTurnCount turns while its class is congested.
+	maxIdentityLength   = maxLaneLength / 4
+	congestedTurnCount  = 2
+	identityBucketCount = 32
+)
+
+// Task is one request. Exactly one of its methods is called, unless the Scheduler closes first.
+type Task interface {
+	Run()
+	// Refuse reports an OVERLOADED error.
+	Refuse(err error)
+}
+
+// Request is a Task and what scheduling it depends on.
+type Request struct {
+	Task  Task
+	Class Class
+	// Required tasks are never shed. A full lane blocks their submitter instead.
+	Required bool
+	Identity uint32
+	// Size is the memory that the task holds, in bytes.
+	Size      int
+	ArrivedAt clock.Instant
+}
+
+// Lane is one source's queue. Its zero value runs tasks in parallel.
+type Lane struct {
+	// Ordered makes each task finish before the next starts.
+	Ordered bool
+
+	// The other fields are guarded by Scheduler.mutex.
+	requests        queue[Request]
+	size            int
+	identityLengths [identityBucketCount]uint16
+	// scheduled means that the lane is in a class's queue or, if Ordered, on a worker.
+	scheduled bool
+}
+
+type classState struct {
+	lanes queue[*Lane]
+	// virtualTime is the worker time that the class has used, divided by its weight.
+	virtualTime time.Duration
+	// backloggedAt is when lanes last became non-empty.
+	backloggedAt clock.Instant
+}
+
+func (c *classState) isCongested(now clock.Instant) bool {
+	return c.lanes.length > 0 && now.Sub(c.backloggedAt) > congestionInterval
+}
+
+// Scheduler is safe for concurrent use.
+type Scheduler struct {
+	workers sync.WaitGroup
+
+	// mutex is a leaf: no Task method runs under it.
+	mutex         sync.Mutex
+	laneScheduled sync.Cond
+	laneDrained   sync.Cond
+	classes       [classCount]classState
+	virtualTime   time.Duration
+	queuedCount   int
+	closed        bool
+}
+
+// New starts workerCount workers.
+func New(workerCount int) *Scheduler {
+	s := &Scheduler{}
+	s.laneScheduled.L, s.laneDrained.L = &s.mutex, &s.mutex
+	for range workerCount {
+		s.workers.Go(s.runWorker)
+	}
+	return s
+}
+
+// Close drops the queued tasks and waits for the running ones.
+func (s *Scheduler) Close() {
+	s.mutex.Lock()
+	s.closed = true
+	s.laneScheduled.Broadcast()
+	s.laneDrained.Broadcast()
+	s.mutex.Unlock()
+	s.workers.Wait()
+}
+
+// QueuedCount returns the number of tasks that wait for a worker.
+func (s *Scheduler) QueuedCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queuedCount
+}
+
+// Submit queues request on lane, or refuses it at once.
+func (s *Scheduler) Submit(lane *Lane, request Request) {
+	if reason := s.enqueue(lane, request); reason != "" {
+		request.Task.Refuse(NewOverloadError(reason))
+	}
+}
+
+// NewOverloadError returns OVERLOADED with a random retry delay, so that retries do not arrive together.
+func NewOverloadError(reason string) error {
+	return &apierror.Error{Code: apierror.Overloaded, Message: reason, RetryAfter: minRetryDelay + rand.N(maxRetryDelay-minRetryDelay)}
+}
+
+func (l *Lane) isFull() bool { return l.requests.length >= maxLaneLength || l.size >= maxLaneSize }
+
+func (s *Scheduler) enqueue(lane *Lane, request Request) (refusalReason string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.Required {
+		for lane.isFull() && !s.closed {
+			s.laneDrained.Wait()
+		}
+	} else {
+		identityLimit := maxIdentityLength
+		if s.classes[request.Class].isCongested(request.ArrivedAt) {
+			identityLimit = congestedTurnCount * classes[request.Class].turnLength
+		}
+		identityLength := &lane.identityLengths[request.Identity%identityBucketCount]
+		switch {
+		case lane.isFull():
+			return "the router has too many queued requests"
+		case int(*identityLength) >= identityLimit:
+			return "the identity has too many queued requests"
+		}
+		*identityLength++
+	}
+	lane.requests.push(request)
+	lane.size += request.Size
+	s.queuedCount++
+	if !lane.scheduled {
+		s.scheduleLane(lane, request.ArrivedAt)
+	}
+	return ""
+}
+
+// scheduleLane queues lane, if it has tasks, in the class of its first one.
+func (s *Scheduler) scheduleLane(lane *Lane, now clock.Instant) {
+	if lane.scheduled = lane.requests.length > 0; !lane.scheduled {
+		return
+	}
+	class := &s.classes[lane.requests.peek().Class]
+	if class.lanes.length == 0 {
+		// An idle class saves up no share.
+		class.virtualTime = max(class.virtualTime, s.virtualTime)
+		class.backloggedAt = now
+	}
+	class.lanes.push(lane)
+	s.laneScheduled.Signal()
+}
+
+// turn is what a worker takes from one lane.
+type turn struct {
+	lane              *Lane
+	class             Class
+	startedAt         clock.Instant
+	accepted, expired []Task
+}
+
+func (s *Scheduler) runWorker() {
+	var current turn
+	for s.advanceTurn(&current) {
+		for _, task := range current.expired {
+			task.Refuse(NewOverloadError("the request timed out in the queue"))
+		}
+		for _, task := range current.accepted {
+			task.Run()
+		}
+		clear(current.expired)
+		clear(current.accepted)
+		s.finishTurn(&current)
+		// The goroutines that write this turn's replies wait behind this one.
+		runtime.Gosched()
+	}
+}
+
+func (s *Scheduler) finishTurn(finished *turn) {
+	now := clock.ReadProcessClock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.classes[finished.class].virtualTime += now.Sub(finished.startedAt) / time.Duration(classes[finished.class].weight)
+	if finished.lane.Ordered {
+		s.scheduleLane(finished.lane, now)
+	}
+}
+
+// advanceTurn waits for the next turn. It returns false once s is closed.
+func (s *Scheduler) advanceTurn(next *turn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	class := s.selectClass()
+	for ; class == nil && !s.closed; class = s.selectClass() {
+		s.laneScheduled.Wait()
+	}
+	if s.closed {
+		return false
+	}
+	now := clock.ReadProcessClock()
+	timeout := burstTimeout
+	if class.isCongested(now) {
+		timeout = congestedTimeout
+	}
+	s.virtualTime = max(s.virtualTime, class.virtualTime)
+	lane := class.lanes.pop()
+	if lane.isFull() {
+		s.laneDrained.Broadcast()
+	}
+	*next = turn{lane: lane, class: lane.requests.peek().Class, startedAt: now, accepted: next.accepted[:0], expired: next.expired[:0]}
+	for lane.requests.length > 0 && lane.requests.peek().Class == next.class && len(next.accepted) < classes[next.class].turnLength {
+		request := lane.requests.pop()
+		lane.size -= request.Size
+		s.queuedCount--
+		if !request.Required {
+			lane.identityLengths[request.Identity%identityBucketCount]--
+		}
+		if !request.Required && now.Sub(request.ArrivedAt) > timeout {
+			next.expired = append(next.expired, request.Task)
+		} else {
+			next.accepted = append(next.accepted, request.Task)
+		}
+	}
+	if !lane.Ordered {
+		s.scheduleLane(lane, now)
+	}
+	return true
+}
+
+// selectClass returns the backlogged class that is furthest below its share, or nil.
+func (s *Scheduler) selectClass() *classState {
+	var selected *classState
+	for i := range s.classes {
+		if class := &s.classes[i]; class.lanes.length > 0 && (selected == nil || class.virtualTime < selected.virtualTime) {
+			selected = class
+		}
+	}
+	return selected
+}

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// maxExplainedRouterCount bounds the ingresses from which ExplainRoute looks for a path.
+const maxExplainedRouterCount = 64
+
+// ListRouters returns the presence of each committed router, sorted by ID.
+func (g *Gateway) ListRouters() []routing.RouterStatus { return g.network.ListRouters() }
+
+// ListLinks returns the planned links and the reported ones.
+func (g *Gateway) ListLinks() []routing.LinkStatus {
+	return g.network.ListLinks(g.readPlan(g.store.Current()))
+}
+
+// ListTerminators returns the announced terminators in no particular order.
+func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
+	state := g.authority.ReadState()
+	return g.network.ListTerminators(&state, 0)
+}
+
+// ListProvisionalRecords returns up to limit distinct records that the log lacks.
+func (g *Gateway) ListProvisionalRecords(limit int) []*apiv1.TerminatorRecord {
+	var records []*apiv1.TerminatorRecord
+	seen := map[routing.TerminatorStatus]bool{}
+	for _, status := range g.ListTerminators() {
+		status.Binding = 0
+		if status.Provisional && status.Allowed && status.Online && !seen[status] && len(records) < limit {
+			seen[status] = true
+			records = append(records, &apiv1.TerminatorRecord{
+				ServiceId: uint32(status.Service), HostId: uint32(status.Host), RouterId: uint32(status.Router), Instance: status.Instance,
+			})
+		}
+	}
+	return records
+}
+
+// Circuits yields the circuits that this controller owns, by ingress and
+// sequence. It copies one ingress at a time and holds no lock while it yields.
+func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
+	return func(yield func(circuit.Info) bool) {
+		ingresses := g.listIngresses()
+		slices.SortFunc(ingresses, func(a, b *ingress) int { return cmp.Compare(a.id, b.id) })
+		for _, router := range ingresses {
+			router.mutex.Lock()
+			circuits := slices.Collect(router.table.All())
+			router.mutex.Unlock()
+			slices.SortFunc(circuits, func(a, b circuit.Info) int { return cmp.Compare(a.ID.Sequence, b.ID.Sequence) })
+			for _, info := range circuits {
+				if !yield(info) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// RouteExplanation is the runtime half of the answer to "can this identity dial this service?".
+type RouteExplanation struct {
+	// TerminatorCount counts announced terminators, and OnlineCount those that are also alive and allowed.
+	TerminatorCount, OnlineCount int
+	// RouterCount is the number of live routers that the identity may use.
+	RouterCount int
+	// Path is an example from one of those routers. It is empty if Err is set.
+	Path []ids.Router
+	// Err is NO_TERMINATOR, NO_PATH, or UNAVAILABLE if RouterCount is 0.
+	Err error
+}
+
+// ExplainRoute checks neither the dial policy nor the lease.
+func (g *Gateway) ExplainRoute(identity ids.Identity, service ids.Service) RouteExplanation {
+	state := g.authority.ReadState()
+	explanation := RouteExplanation{Err: apierror.New(apierror.Unavailable, "no router that the identity may use is online")}
+	for _, status := range g.network.ListTerminators(&state, service) {
+		explanation.TerminatorCount++
+		if status.Online && status.Allowed {
+			explanation.OnlineCount++
+		}
+	}
+	for _, router := range g.network.ListRouters() {
+		if !router.Alive || !state.Snapshot.CanUseRouter(identity, router.ID) {
+			continue
+		}
+		if explanation.RouterCount++; explanation.Err == nil || explanation.RouterCount > maxExplainedRouterCount {
+			continue
+		}
+		var route routing.Route
+		route, explanation.Err = g.network.FindRoute(&state, router.ID, service, nil)
+		for _, id := range route.Primary.Routers() {
+			explanation.Path = append(explanation.Path, ids.Router(id))
+		}
+	}
+	return explanation
+}

@@ -1,0 +1,157 @@
+package routing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	defaultUplinkCount = 3
+	// clusterEpochShift is the position of the cluster epoch in a log index.
+	clusterEpochShift = 40
+)
+
+// Plan is the configuration of every router. It is immutable and depends only
+// on committed state, so all controllers at one index agree on it.
+type Plan struct {
+	index          uint64
+	routers        map[ids.Router]*routerPlan
+	controllers    []*wirev1.ControllerInfo
+	hostedServices map[hostedService]bool
+}
+
+type hostedService struct {
+	router  ids.Router
+	service ids.Service
+}
+
+type routerPlan struct {
+	config *apiv1.Router
+	peers  []plannedPeer
+	hosted []*wirev1.HostedTerminator
+}
+
+type plannedPeer struct {
+	config *apiv1.Router
+	dial   bool
+}
+
+// ComputePlanIndex returns the index of the last change that a Plan depends on.
+// A new cluster epoch counts as one, because recovery may have undone a change.
+func ComputePlanIndex(snapshot *store.Snapshot) uint64 {
+	return max(snapshot.Index()>>clusterEpochShift<<clusterEpochShift,
+		snapshot.Version(apiv1.Kind_KIND_ROUTER), snapshot.Version(apiv1.Kind_KIND_CONTROLLER),
+		snapshot.Version(apiv1.Kind_KIND_TERMINATOR), snapshot.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS))
+}
+
+// NewPlan links each edge router to its uplinks, and the transit routers to each other.
+func NewPlan(snapshot *store.Snapshot) *Plan {
+	plan := &Plan{index: ComputePlanIndex(snapshot), routers: map[ids.Router]*routerPlan{}, hostedServices: map[hostedService]bool{}}
+	var enrolled, transits []*apiv1.Router
+	for _, config := range slices.SortedFunc(snapshot.Routers(), func(a, b *apiv1.Router) int { return cmp.Compare(a.Id, b.Id) }) {
+		if len(config.PublicKey) == 0 {
+			continue
+		}
+		plan.routers[ids.Router(config.Id)] = &routerPlan{config: config}
+		if enrolled = append(enrolled, config); config.Transit {
+			transits = append(transits, config)
+		}
+	}
+	for _, config := range enrolled {
+		for _, peer := range selectDialedPeers(config, transits) {
+			dialer, acceptor := plan.routers[ids.Router(config.Id)], plan.routers[ids.Router(peer.Id)]
+			dialer.peers = append(dialer.peers, plannedPeer{config: peer, dial: true})
+			acceptor.peers = append(acceptor.peers, plannedPeer{config: config})
+		}
+	}
+	for _, hosted := range slices.SortedFunc(snapshot.Terminators(), func(a, b *apiv1.Terminator) int { return cmp.Compare(a.Id, b.Id) }) {
+		if router := plan.routers[ids.Router(hosted.RouterId)]; router != nil {
+			router.hosted = append(router.hosted, &wirev1.HostedTerminator{ServiceId: hosted.ServiceId, Name: hosted.Name, Target: hosted.Target})
+			plan.hostedServices[hostedService{ids.Router(hosted.RouterId), ids.Service(hosted.ServiceId)}] = true
+		}
+	}
+	plan.controllers = snapshot.ControllerInfos()
+	return plan
+}
+
+// selectDialedPeers returns the transit routers that config opens links to.
+// Of two transit routers, the one with the lesser ID dials.
+func selectDialedPeers(config *apiv1.Router, transits []*apiv1.Router) []*apiv1.Router {
+	if !config.Transit && len(config.UplinkIds) == 0 {
+		return selectUplinks(config, transits)
+	}
+	var peers []*apiv1.Router
+	for _, peer := range transits {
+		linked := slices.Contains(config.UplinkIds, peer.Id)
+		if config.Transit {
+			inMesh := len(config.UplinkIds) == 0 && len(peer.UplinkIds) == 0
+			linked = config.Id < peer.Id && (linked || inMesh || slices.Contains(peer.UplinkIds, config.Id))
+		}
+		if linked {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// selectUplinks uses rendezvous hashing, so that adding or removing a transit
+// router moves only that router's links. Other regions fill in if the edge
+// router's own has too few.
+func selectUplinks(edge *apiv1.Router, transits []*apiv1.Router) []*apiv1.Router {
+	var uplinks []*apiv1.Router
+	var scores []uint64
+	for _, transit := range transits {
+		score := wire.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id), 0) >> 1
+		if transit.Region != edge.Region {
+			score |= 1 << 63
+		}
+		if index, _ := slices.BinarySearch(scores, score); index < defaultUplinkCount {
+			length := min(len(scores)+1, defaultUplinkCount)
+			scores, uplinks = slices.Insert(scores, index, score)[:length], slices.Insert(uplinks, index, transit)[:length]
+		}
+	}
+	return uplinks
+}
+
+// Index returns the ComputePlanIndex of the plan's snapshot.
+func (p *Plan) Index() uint64 { return p.index }
+
+// ClusterEpoch returns the number of the cluster epoch of the plan's snapshot.
+func (p *Plan) ClusterEpoch() uint64 { return p.index >> clusterEpochShift }
+
+// RouterCount returns the number of enrolled routers.
+func (p *Plan) RouterCount() int { return len(p.routers) }
+
+// BuildRouterConfig returns the configuration of id without index and roots,
+// or nil if the plan lacks that router.
+func (n *Network) BuildRouterConfig(plan *Plan, id ids.Router) *wirev1.RouterConfig {
+	router := plan.routers[id]
+	if router == nil {
+		return nil
+	}
+	config := &wirev1.RouterConfig{
+		Name: router.config.Name, Region: router.config.Region, Transit: router.config.Transit, Draining: router.config.GetDraining(),
+		Controllers: plan.controllers, Hosted: router.hosted,
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, peer := range router.peers {
+		link := &wirev1.LinkPeer{Id: peer.config.Id, Name: peer.config.Name, PublicKey: peer.config.PublicKey, Transit: peer.config.Transit, Dial: peer.dial}
+		if state := n.routers[ids.Router(link.Id)]; peer.dial && state != nil {
+			link.Address = state.address
+		}
+		config.Peers = append(config.Peers, link)
+	}
+	return config
+}
+
+// HostsService reports whether router id has a configured terminator for service.
+func (p *Plan) HostsService(id ids.Router, service ids.Service) bool {
+	return p.hostedServices[hostedService{id, service}]
+}

@@ -1,0 +1,125 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Route is a terminator and the paths to it.
+type Route struct {
+	Egress            ids.Router
+	EgressIncarnation ids.Incarnation
+	Host              ids.Identity
+	Binding           ids.Binding
+	Primary           Path
+	// Backup shares no inner router with Primary. It may be empty.
+	Backup Path
+}
+
+type routeSearch struct {
+	state         *auth.State
+	finder        pathFinder
+	avoidLinks    []*wirev1.Link
+	avoidEgresses []uint32
+	avoidBindings []uint64
+	// foundTerminator distinguishes NO_PATH from NO_TERMINATOR.
+	foundTerminator bool
+	route           Route
+}
+
+// FindRoute chooses a terminator of service by precedence, nearness and load,
+// and the paths to it. It uses request only for its binding and its hints.
+func (n *Network) FindRoute(state *auth.State, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
+	layout := n.graph.Load()
+	search := routeSearch{
+		state:         state,
+		finder:        pathFinder{graph: layout},
+		avoidLinks:    limitHints(request.GetAvoidLinks()),
+		avoidEgresses: limitHints(request.GetAvoidEgresses()),
+		avoidBindings: limitHints(request.GetAvoidBindings()),
+	}
+	terminators, ingress := n.readSelection(layout, state.Snapshot, service), layout.nodes[ingressID]
+	if terminators != nil && ingress != nil {
+		layout.attachEndpoint(&search.finder.ingress, ingress, ingress.state.reachability.Load())
+		for more := true; more; more = search.dropHint() {
+			if search.trySelection(terminators, bindingKey{ids.Identity(request.GetHostId()), ids.Binding(request.GetBinding())}) {
+				return search.route, nil
+			}
+		}
+	}
+	name := state.Snapshot.Service(service).GetName()
+	if search.foundTerminator {
+		return Route{}, state.NewError(apierror.NoPath, "router %q has no path to a terminator of service %q", state.Snapshot.Router(ingressID).GetName(), name)
+	}
+	return Route{}, state.NewError(apierror.NoTerminator, "service %q has no online terminator", name)
+}
+
+// dropHint discards one list of hints, the most speculative first.
+func (s *routeSearch) dropHint() bool {
+	switch {
+	case len(s.avoidEgresses) > 0:
+		s.avoidEgresses = nil
+	case len(s.avoidLinks) > 0:
+		s.avoidLinks = nil
+	case len(s.avoidBindings) > 0:
+		s.avoidBindings = nil
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *routeSearch) trySelection(terminators *selection, required bindingKey) bool {
+	if required.binding != 0 {
+		bound := terminators.byBinding[required]
+		return bound != nil && s.tryGroup(bound)
+	}
+	ingress := s.finder.ingress.node
+	local, ordered := terminators.byRouter[ingress.id], terminators.listGroups(ingress.region)
+	for i := range ordered {
+		if local != nil && comparePriorities(local.priority, ordered[i].priority) <= 0 {
+			if s.tryGroup(local) {
+				return true
+			}
+			local = nil
+		}
+		if s.tryGroup(&ordered[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// tryGroup normally takes its first pick. It scans on only past terminators
+// that a hint, policy or the lack of a path excludes.
+func (s *routeSearch) tryGroup(members *group) bool {
+	start := members.pickIndex()
+	for offset := range members.candidates {
+		if s.tryCandidate(&members.candidates[(start+offset)%len(members.candidates)]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *routeSearch) tryCandidate(member *candidate) bool {
+	reachable := member.node.state.reachability.Load()
+	if !reachable.alive || slices.Contains(s.avoidEgresses, uint32(member.router)) || slices.Contains(s.avoidBindings, uint64(member.binding)) {
+		return false
+	}
+	if member.host != 0 && !s.state.CanHost(member.host, member.hostKeyPrefix, member.service, member.router) {
+		return false
+	}
+	s.foundTerminator = true
+	s.finder.graph.attachEndpoint(&s.finder.egress, member.node, reachable)
+	s.route = Route{Egress: member.router, EgressIncarnation: reachable.incarnation, Host: member.host, Binding: member.binding}
+	if s.route.Primary = s.finder.findPath(&constraints{avoidLinks: s.avoidLinks}); s.route.Primary.IsEmpty() {
+		return false
+	}
+	s.route.Backup = s.finder.findBackup(s.route.Primary.Routers(), nil, s.avoidLinks)
+	return true
+}

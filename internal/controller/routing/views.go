@@ -1,0 +1,123 @@
+package routing
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+// RouterStatus is the presence of one committed router.
+type RouterStatus struct {
+	ID ids.Router
+	// Connected means that the router has a control connection to this controller.
+	Connected bool
+	// Alive means Connected, or that a neighbor reports a link to it.
+	Alive bool
+	// Address is the last one that the router announced.
+	Address      string
+	Incarnation  ids.Incarnation
+	CircuitCount uint32
+	DeviceCount  uint32
+}
+
+// LinkStatus describes a link that is planned or reported. From is the end that dials a planned link.
+type LinkStatus struct {
+	From, To  ids.Router
+	Up        bool
+	RoundTrip time.Duration
+}
+
+// TerminatorStatus describes one announced terminator.
+type TerminatorStatus struct {
+	Service ids.Service
+	// Host is 0 for a terminator that the router hosts. Instance is then its name.
+	Host     ids.Identity
+	Router   ids.Router
+	Instance string
+	Binding  ids.Binding
+	// Online means that the router is alive.
+	Online bool
+	// Allowed means that committed policy lets the terminator serve.
+	Allowed bool
+	// Provisional means that the log has no record of it.
+	Provisional bool
+}
+
+// ListRouters is sorted by ID.
+func (n *Network) ListRouters() []RouterStatus {
+	n.mutex.Lock()
+	statuses := make([]RouterStatus, 0, len(n.routers))
+	for _, router := range n.routers {
+		status := RouterStatus{
+			ID: router.id, Connected: router.reporter != nil, Alive: router.reachability.Load().alive,
+			Address: router.address, Incarnation: router.incarnation,
+		}
+		if status.Alive {
+			status.CircuitCount, status.DeviceCount = router.circuitCount.Load(), router.deviceCount.Load()
+		}
+		statuses = append(statuses, status)
+	}
+	n.mutex.Unlock()
+	slices.SortFunc(statuses, func(a, b RouterStatus) int { return cmp.Compare(a.ID, b.ID) })
+	return statuses
+}
+
+// ListLinks is sorted by From, then To.
+func (n *Network) ListLinks(plan *Plan) []LinkStatus {
+	links := map[linkKey]LinkStatus{}
+	for id, router := range plan.routers {
+		for _, peer := range router.peers {
+			if peerID := ids.Router(peer.config.Id); peer.dial {
+				links[newLinkKey(id, peerID)] = LinkStatus{From: id, To: peerID}
+			}
+		}
+	}
+	n.mutex.Lock()
+	for _, router := range n.routers {
+		for neighborID := range router.reportedBy {
+			if roundTripUs, up := evaluateLink(router, n.routers[neighborID]); up {
+				key := newLinkKey(router.id, neighborID)
+				link := cmp.Or(links[key], LinkStatus{From: key.first, To: key.second})
+				link.Up, link.RoundTrip = true, time.Duration(roundTripUs)*time.Microsecond
+				links[key] = link
+			}
+		}
+	}
+	n.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(links), func(a, b LinkStatus) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
+}
+
+// ListTerminators describes the terminators of service, or of every service if it is 0, in no particular order.
+func (n *Network) ListTerminators(state *auth.State, service ids.Service) []TerminatorStatus {
+	var announced []*terminator
+	n.mutex.Lock()
+	if service == 0 {
+		for _, router := range n.routers {
+			announced = slices.AppendSeq(announced, maps.Values(router.terminators))
+		}
+	} else if found := n.findService(service); found != nil {
+		announced = slices.Collect(maps.Keys(found.terminators))
+	}
+	n.mutex.Unlock()
+
+	layout := n.graph.Load()
+	statuses := make([]TerminatorStatus, len(announced))
+	for i, member := range announced {
+		router := layout.nodes[member.router]
+		statuses[i] = TerminatorStatus{
+			Service: member.service, Host: member.host, Router: member.router, Instance: member.instance, Binding: member.binding,
+			Online: router != nil && router.state.reachability.Load().alive,
+		}
+		if member.host == 0 {
+			_, statuses[i].Allowed = readSettings(state.Snapshot, member)
+			continue
+		}
+		statuses[i].Allowed = state.CanHost(member.host, member.hostKeyPrefix, member.service, member.router)
+		statuses[i].Provisional = !state.Snapshot.HasTerminatorRecord(member.service, member.host, member.router, member.instance)
+	}
+	return statuses
+}
