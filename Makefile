@@ -1,0 +1,29 @@
+# Go and make are the only prerequisites. Tools are built into bin/ on first use.
+GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
+	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1 \
+	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
+BIN := $(CURDIR)/bin
+
+.PHONY: build demo test lint generate
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+demo: build
+	bin/holdfast-sim run scenarios/demo.yaml --output out/demo
+
+test:
+	go test -race -timeout 30m ./...
+
+lint: bin/golangci-lint
+	go vet ./...
+	bin/golangci-lint run --allow-parallel-runners ./...
+
+bin/golangci-lint:
+	GOBIN=$(BIN) go install $(GOLANGCI_LINT)
+
+generate:
+	for tool in $(PROTO_TOOLS); do GOBIN=$(BIN) go install $$tool || exit; done
+	PATH="$(BIN):$$PATH" buf generate

@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+func newPipe(t *testing.T, limits Limits) (sender, receiver *Conn) {
+	left, right := net.Pipe()
+	sender, receiver = NewConn(left, limits), NewConn(right, limits)
+	t.Cleanup(sender.Close)
+	t.Cleanup(receiver.Close)
+	return sender, receiver
+}
+
+func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
+	const senderCount, frameCount = 4, 500
+	sender, receiver := newPipe(t, Limits{MaxFrameSize: 16, MaxQueueSize: 1 << 20})
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for id := range byte(senderCount) {
+		senders.Go(func() {
+			for index := range uint32(frameCount) {
+				if err := sender.Send(FrameSegment, []byte{id}, binary.BigEndian.AppendUint32(nil, index)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	var expected [senderCount]uint32
+	for range senderCount * frameCount {
+		_, payload, err := receiver.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		id := payload[0]
+		if index := binary.BigEndian.Uint32(payload[1:]); index != expected[id] {
+			t.Fatalf("sender %d: index = %d, expected %d", id, index, expected[id])
+		}
+		expected[id]++
+	}
+}
+
+func TestFrameSizeLimit(t *testing.T) {
+	sender, receiver := newPipe(t, Limits{MaxFrameSize: 8, MaxQueueSize: 1 << 10})
+	for _, testCase := range []struct {
+		size          int
+		expectedError error
+	}{{0, nil}, {8, nil}, {9, ErrFrameTooLarge}} {
+		if err := sender.Send(FrameSegment, make([]byte, testCase.size)); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := receiver.ReadFrame(); !errors.Is(err, testCase.expectedError) {
+			t.Errorf("size %d: error = %v, expected %v", testCase.size, err, testCase.expectedError)
+		}
+	}
+}
+
+func TestFullQueueDropsFramesAndKeepsTheConnection(t *testing.T) {
+	sender, receiver := newPipe(t, Limits{MaxFrameSize: 100, MaxQueueSize: 1000})
+	acceptedCount := 0
+	for ; sender.Send(FrameSegment, make([]byte, 100)) == nil; acceptedCount++ {
+		if acceptedCount > 25 {
+			t.Fatal("the queue is unbounded")
+		}
+	}
+	sender.CloseAfterFlush(time.Minute)
+	for index := range acceptedCount {
+		if _, _, err := receiver.ReadFrame(); err != nil {
+			t.Fatalf("frame %d of %d: %v", index, acceptedCount, err)
+		}
+	}
+	if _, _, err := receiver.ReadFrame(); err == nil {
+		t.Error("received a frame that Send refused")
+	}
+}
+
+type readerConn struct {
+	net.Conn
+	reader *bytes.Reader
+}
+
+func (c readerConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 1, 2, 7, 0, 0, 0, 0, 1})
+	f.Add([]byte{255, 255, 255, 255, 1})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		conn := NewConn(readerConn{reader: bytes.NewReader(input)}, Limits{MaxFrameSize: 64})
+		var encoded []byte
+		for {
+			frameType, payload, err := conn.ReadFrame()
+			if err != nil {
+				break
+			}
+			encoded = append(append(binary.BigEndian.AppendUint32(encoded, uint32(len(payload))), byte(frameType)), payload...)
+		}
+		if !bytes.HasPrefix(input, encoded) {
+			t.Errorf("frames encode to %x, which is not a prefix of %x", encoded, input)
+		}
+	})
+}
