@@ -1,6 +1,6 @@
 # Go and make are the only prerequisites. Tools are built into bin/ on first use.
-GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.75.0 \
+GOLANGCI_LINT := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
+PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
 	connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1

@@ -115,7 +115,9 @@ func TestCallChoosesControllers(t *testing.T) {
 
 func TestSilentControllerCostsOneHedge(t *testing.T) {
 	pool := newTestPool(t, []fakeController{{region: "east", silent: true}, {region: "west"}})
-	runCall(pool)
+	if _, code := runCall(pool); code != 0 {
+		t.Fatal(code)
+	}
 	if asked, _ := runCall(pool); !slices.Equal(asked, []ids.Controller{2}) {
 		t.Errorf("the second call asked %v, expected only controller 2", asked)
 	}

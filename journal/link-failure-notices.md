@@ -1,0 +1,33 @@
+# How an ingress learns that a distant link failed
+
+## Problem
+
+Only the ingress may switch a circuit's path, and it has to do so with no controller alive. It sees its own
+links. A path has two or three more that it cannot see. If the client is idle and the host is sending, no frame
+from the ingress ever meets the dead link. The data gap may be 1 s, and link detection alone takes up to 0.72 s.
+
+## Options
+
+The counts are estimates for the reference network (3,700 access, 240 hosting and 60 transit routers, roughly
+440,000 router pairs in use). Only the last option was built.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Probe every path in use | about 600,000 paths x 6 link crossings x 3 probes/s = 11 million frames/s | Many times the useful traffic. |
+| Flood link failures through the core | one transit death: 59 origins x 12,000 links = 700,000 frames; every access link flap: 12,000 | A flapping site would load the whole network. |
+| Bounce a notice when a frame meets a dead link | none while idle | Misses the idle client. |
+| Bounce, and let the egress warn the ingress over the backup path | the egress needs the current backup, so each new backup costs a frame and an acknowledgment | Three mechanisms, and the egress gets path logic. This was the first design; it fell apart on a second failure before the egress has seen the new backup. |
+| Watchers | one map insert per opening frame and hop | Chosen. |
+
+## Decision
+
+A frame that puts a circuit on a path (open, switch, the periodic digest) carries a flag. Each transit router adds
+the path so far to a set on the outgoing link. When the link fails, the router sends one notice to each member of
+the set and clears it. The set grows with the topology (at most ingresses x uplinks) and not with circuits, so
+transit routers still hold nothing per circuit. Entries never expire: a stale one costs one needless notice.
+
+Two fallbacks cover a lost notice: a frame that meets a dead link is bounced, and a stream that stalls makes its
+ingress probe the path, which also finds black holes that no link reports. The egress has no failure handling at all.
+
+A link is marked down after 620 ms of silence, but its connection stays open for 4 s and frames are still written
+to it. A false alarm under CPU starvation then costs a path switch, and no handshake or lost frame.
