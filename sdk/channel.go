@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -20,6 +21,8 @@ type channel struct {
 
 	// dialer.mutex guards the rest.
 	routed *wirev1.Routed
+	// routedAt and answeredAt are when routed and the first segment arrived.
+	routedAt, answeredAt clock.Instant
 	// failure is set when the router or the connection ends the channel.
 	failure error
 	// attempt numbers the channels of a dialer.

@@ -1,10 +1,12 @@
 package sdk
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/stream"
 )
 
@@ -28,6 +30,9 @@ type Route struct {
 	Sequence uint64
 	// Index is the log index at which the circuit was authorized.
 	Index uint64
+	// RoundTrip is how long the host took to answer the opening of the circuit,
+	// as seen from the ingress. It excludes the exchange with the controller.
+	RoundTrip time.Duration
 }
 
 // Read returns io.EOF only after every byte that the peer wrote before it
@@ -68,12 +73,15 @@ func (c *Conn) Route() Route {
 	if current == nil {
 		return Route{}
 	}
+	// The caller of Dial can run before the answer is timed.
+	answeredAt := cmp.Or(current.answeredAt, clock.ReadProcessClock())
 	return Route{
-		Ingress:  current.connection.routerName,
-		Path:     slices.Clone(current.routed.Path),
-		HostID:   current.routed.HostId,
-		Sequence: current.routed.Sequence,
-		Index:    current.routed.Index,
+		RoundTrip: answeredAt.Sub(current.routedAt),
+		Ingress:   current.connection.routerName,
+		Path:      slices.Clone(current.routed.Path),
+		HostID:    current.routed.HostId,
+		Sequence:  current.routed.Sequence,
+		Index:     current.routed.Index,
 	}
 }
 

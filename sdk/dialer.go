@@ -274,7 +274,7 @@ func (d *dialer) waitForAnswer(ctx context.Context, channel *channel, search *ci
 func (d *dialer) handleRouted(channel *channel, routed *wirev1.Routed) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	channel.routed = routed
+	channel.routed, channel.routedAt = routed, clock.ReadProcessClock()
 	if d.current == nil {
 		d.current, d.target = channel, terminator{binding: routed.Binding, hostID: routed.HostId}
 	}
@@ -284,6 +284,7 @@ func (d *dialer) handleRouted(channel *channel, routed *wirev1.Routed) {
 func (d *dialer) handleAnswer(channel *channel) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	channel.answeredAt = clock.ReadProcessClock()
 	if channel.routed != nil && channel.attempt > d.current.attempt {
 		d.current = channel
 	}

@@ -26,7 +26,7 @@ type Peer struct {
 // use. It is safe for concurrent use, and has no goroutine or timer.
 type Acceptor struct {
 	service Address
-	time    timeSource
+	time    TimeSource
 
 	// mutex is a leaf in every lock order.
 	mutex   sync.Mutex
@@ -99,7 +99,7 @@ func (c *Conn) attachIncoming(circuit Circuit, open *segment) (*Attachment, erro
 	if open.generation <= c.generation {
 		return nil, errSuperseded
 	}
-	if err := c.machine.receive(c.time.now(), open); err != nil {
+	if err := c.machine.receive(c.time.Now(), open); err != nil {
 		c.reset(err)
 		return nil, apierror.New(apierror.InvalidArgument, "%v", err)
 	}
@@ -120,7 +120,7 @@ func (c *Conn) Accept() {
 	defer c.mutex.Unlock()
 	c.established = true
 	if receiver := &c.machine.receiver; receiver.received > 0 && receiver.received < maxOpenPayloadSize {
-		receiver.ackDeadline = c.time.now().Add(answerDelay)
+		receiver.ackDeadline = c.time.Now().Add(answerDelay)
 		receiver.limit = windowSize
 	} else {
 		receiver.ackDue = true
@@ -156,5 +156,5 @@ func (a *Acceptor) release(conn *Conn) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	delete(a.streams, key)
-	a.history.record(a.time.now(), key, past)
+	a.history.record(a.time.Now(), key, past)
 }

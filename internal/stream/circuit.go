@@ -59,7 +59,7 @@ func (a *Attachment) HandleSegment(encoded []byte) (moved bool) {
 		return false
 	}
 	if err == nil {
-		err = c.machine.receive(c.time.now(), &incoming)
+		err = c.machine.receive(c.time.Now(), &incoming)
 	}
 	if err != nil {
 		c.reset(err)
@@ -114,7 +114,7 @@ func (a *Attachment) HandleClose(cause error) {
 		c.machine.changePath()
 		c.flush()
 	case wasCurrent:
-		c.resumeDeadline = c.time.now().Add(hostResumeTimeout)
+		c.resumeDeadline = c.time.Now().Add(hostResumeTimeout)
 		c.flush()
 	}
 }
@@ -175,7 +175,7 @@ func (c *Conn) flush() {
 	if c.failure != nil {
 		return
 	}
-	now := c.time.now()
+	now := c.time.Now()
 	if c.current == nil || !c.established {
 		if hasExpired(c.resumeDeadline, now) {
 			c.reset(fmt.Errorf("%w: the client did not resume within %s", apierror.CircuitLost, hostResumeTimeout))
@@ -220,7 +220,7 @@ func (c *Conn) armTimer(now, deadline clock.Instant) {
 	}
 	c.timerDeadline = deadline
 	if c.timer == nil {
-		c.timer = c.time.afterFunc(deadline.Sub(now), c.handleTimer)
+		c.timer = c.time.AfterFunc(deadline.Sub(now), c.handleTimer)
 	} else {
 		c.timer.Reset(deadline.Sub(now))
 	}

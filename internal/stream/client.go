@@ -39,7 +39,7 @@ func (c *Conn) Attach(circuit Circuit) (*Attachment, []byte, error) {
 		return nil, nil, fmt.Errorf("attach a circuit: %w", c.failure)
 	}
 	c.generation++
-	open := c.machine.buildOpen(c.time.now())
+	open := c.machine.buildOpen(c.time.Now())
 	open.id, open.generation = c.id, c.generation
 	if c.established {
 		open.flags |= flagEstablished

@@ -43,7 +43,7 @@ type Conn struct {
 	id            ID
 	local, remote Address
 	owner         owner
-	time          timeSource
+	time          TimeSource
 
 	// Lock order: mutex, then Acceptor.mutex or the locks that a Circuit takes.
 	mutex   sync.Mutex
@@ -56,7 +56,7 @@ type Conn struct {
 	// failure is non-nil once the stream has terminated, even cleanly.
 	failure error
 
-	timer timer
+	timer Timer
 	// timerDeadline is when timer fires, or 0.
 	timerDeadline clock.Instant
 	// resumeDeadline is nonzero while a host waits for a new circuit.
@@ -75,7 +75,7 @@ type Conn struct {
 	closed      bool
 }
 
-func newConn(id ID, local, remote Address, connOwner owner, source timeSource) *Conn {
+func newConn(id ID, local, remote Address, connOwner owner, source TimeSource) *Conn {
 	conn := &Conn{id: id, local: local, remote: remote, owner: connOwner, time: source, machine: newMachine()}
 	conn.changed.L = &conn.mutex
 	return conn
@@ -95,6 +95,13 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		}
 		c.waitForChange(c.readDeadline)
 	}
+}
+
+// TryRead is Read that returns 0 and no error instead of blocking.
+func (c *Conn) TryRead(buffer []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.readAvailable(buffer)
 }
 
 func (c *Conn) readAvailable(buffer []byte) (int, error) {
@@ -132,6 +139,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 	}
 }
 
+// TryWrite queues as much of data as fits, without blocking.
+func (c *Conn) TryWrite(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writeAvailable(data)
+}
+
 func (c *Conn) writeAvailable(data []byte) (int, error) {
 	if err := c.checkUsable(c.writeDeadline); err != nil {
 		return 0, err
@@ -151,7 +165,7 @@ func (c *Conn) checkUsable(deadline clock.Instant) error {
 	if c.closed {
 		return net.ErrClosed
 	}
-	if deadline != 0 && c.time.now() >= deadline {
+	if deadline != 0 && c.time.Now() >= deadline {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -160,7 +174,7 @@ func (c *Conn) checkUsable(deadline clock.Instant) error {
 // waitForChange releases mutex until the next broadcast or until deadline.
 func (c *Conn) waitForChange(deadline clock.Instant) {
 	if deadline != 0 {
-		defer c.time.afterFunc(deadline.Sub(c.time.now()), func() {
+		defer c.time.AfterFunc(deadline.Sub(c.time.Now()), func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.changed.Broadcast()
@@ -268,7 +282,7 @@ func (c *Conn) storeDeadline(field *clock.Instant, deadline time.Time) error {
 	*field = 0
 	if !deadline.IsZero() {
 		distance := min(max(time.Until(deadline), 0), maxDistance)
-		*field = c.time.now().Add(distance)
+		*field = c.time.Now().Add(distance)
 	}
 	c.changed.Broadcast()
 	return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// scheduler is a timeSource that runs callbacks on the test's goroutine, in order.
+// scheduler is a TimeSource that runs callbacks on the test's goroutine, in order.
 type scheduler struct {
 	current    clock.Instant
 	events     eventHeap
@@ -41,7 +41,7 @@ func (h *eventHeap) Pop() any {
 
 func newScheduler() *scheduler { return &scheduler{current: clock.Instant(time.Hour)} }
 
-func (s *scheduler) now() clock.Instant { return s.current }
+func (s *scheduler) Now() clock.Instant { return s.current }
 
 func (s *scheduler) schedule(delay time.Duration, callback func()) {
 	s.eventCount++
@@ -66,7 +66,7 @@ type simulatedTimer struct {
 	version   int
 }
 
-func (s *scheduler) afterFunc(delay time.Duration, callback func()) timer {
+func (s *scheduler) AfterFunc(delay time.Duration, callback func()) Timer {
 	created := &simulatedTimer{scheduler: s, callback: callback}
 	created.Reset(delay)
 	return created
@@ -108,7 +108,7 @@ type network struct {
 func newNetwork(seed uint64) *network {
 	n := &network{scheduler: newScheduler(), random: rand.New(rand.NewPCG(seed, 1)), delay: time.Millisecond}
 	n.acceptor = NewAcceptor("service")
-	n.acceptor.time = n.scheduler
+	n.acceptor.SetTimeSource(n.scheduler)
 	return n
 }
 
@@ -235,7 +235,7 @@ type simulatedDialer struct {
 func (n *network) dial(sequence uint64, earlyData []byte) *simulatedDialer {
 	d := &simulatedDialer{network: n}
 	d.conn = NewClient(ID{Session: 1, Sequence: sequence}, "client", "service", earlyData, d)
-	d.conn.time = n.scheduler
+	d.conn.SetTimeSource(n.scheduler)
 	d.RequestCircuit()
 	return d
 }

@@ -38,7 +38,7 @@ type application struct {
 func (a *application) step(random *rand.Rand, buffer []byte) error {
 	if !a.outputEnded {
 		end := min(len(a.output), a.writtenSize+1+random.IntN(a.chunkSize))
-		count, err := a.conn.writeAvailable(a.output[a.writtenSize:end])
+		count, err := a.conn.TryWrite(a.output[a.writtenSize:end])
 		a.writtenSize += count
 		if a.outputEnded = err != nil || a.writtenSize == len(a.output); a.outputEnded && err == nil {
 			_ = a.conn.CloseWrite()
@@ -47,7 +47,7 @@ func (a *application) step(random *rand.Rand, buffer []byte) error {
 	if a.inputDone {
 		return nil
 	}
-	count, err := a.conn.readAvailable(buffer[:1+random.IntN(a.chunkSize)])
+	count, err := a.conn.TryRead(buffer[:1+random.IntN(a.chunkSize)])
 	if a.readSize+count > a.peer.writtenSize || !bytes.Equal(buffer[:count], a.peer.output[a.readSize:a.readSize+count]) {
 		return fmt.Errorf("wrong data at offset=%d count=%d", a.readSize, count)
 	}

@@ -45,7 +45,7 @@ func TestRequestAndReplyTakeThreeSegments(t *testing.T) {
 	client := n.dial(1, content[:256]).conn
 	n.run(2 * n.delay)
 	reply := make([]byte, 2048)
-	if count, _ := client.readAvailable(reply); !bytes.Equal(reply[:count], content[:1024]) {
+	if count, _ := client.TryRead(reply); !bytes.Equal(reply[:count], content[:1024]) {
 		t.Fatalf("read %d bytes after one round trip, expected the 1024 of the reply", count)
 	}
 	_ = client.Close()
@@ -77,7 +77,7 @@ func TestSlowReaderBoundsMemory(t *testing.T) {
 	dialer, host := connect(t, n, 1, nil)
 	writtenSize := 0
 	for range 1000 {
-		count, _ := dialer.conn.writeAvailable(content[writtenSize:])
+		count, _ := dialer.conn.TryWrite(content[writtenSize:])
 		writtenSize += count
 		n.run(100 * time.Millisecond)
 	}
@@ -170,8 +170,8 @@ func TestCongestionResponse(t *testing.T) {
 			buffer, deliveredSize := make([]byte, 1<<20), 0
 			for range duration / (5 * time.Millisecond) {
 				for index := range clients {
-					_, _ = clients[index].writeAvailable(content)
-					count, _ := hosts[index].readAvailable(buffer)
+					_, _ = clients[index].TryWrite(content)
+					count, _ := hosts[index].TryRead(buffer)
 					deliveredSize += count
 				}
 				n.run(5 * time.Millisecond)
@@ -202,7 +202,7 @@ func FuzzSegments(f *testing.F) {
 			return
 		}
 		conn.Accept()
-		_, _ = conn.writeAvailable(content[:10])
+		_, _ = conn.TryWrite(content[:10])
 		for _, encoded := range [][]byte{second, third} {
 			attachment.HandleSegment(encoded)
 			_, _, _ = n.acceptor.HandleOpen(newUnconnectedEnd(n), Peer{}, encoded)
