@@ -74,6 +74,8 @@ func (e *edit) putObject(object *apiv1.Object) error {
 		body.Id, body.Attributes = id, sortUnique(body.Attributes)
 	case *apiv1.Policy:
 		body.Id = id
+		// Report a dangling name while the selectors still have their sources.
+		_, err = e.compileRule(id, body)
 		for _, selector := range []*apiv1.Selector{body.Identities, targetSelector(body)} {
 			selector.Source = ""
 			selector.Names, selector.AnyOf, selector.AllOf = sortUnique(selector.Names), sortUnique(selector.AnyOf), sortUnique(selector.AllOf)

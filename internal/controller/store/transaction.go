@@ -179,10 +179,9 @@ func (e *edit) recordChanges() {
 // storeBody writes a body that is in stored form, and reports whether anything changed.
 func (s *Snapshot) storeBody(owner persistent.Owner, kind apiv1.Kind, body Body) (bool, error) {
 	isChanged := s.findTable(kind).putBody(owner, body)
-	// An unchanged policy is compiled too, because one of its names may have been deleted or recreated.
-	if value, isPolicy := body.(*apiv1.Policy); isPolicy {
+	if value, isPolicy := body.(*apiv1.Policy); isPolicy && isChanged {
 		rule, err := s.compileRule(value.Id, value)
-		if err != nil || !isChanged {
+		if err != nil {
 			return false, err
 		}
 		s.rules.Remove(owner, rule.ID)
