@@ -3,6 +3,7 @@ package apicodec
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,6 +31,20 @@ var connectCodes = map[apierror.Code]connect.Code{
 	apierror.UnknownKey:       connect.CodeUnauthenticated,
 	apierror.Overloaded:       connect.CodeResourceExhausted,
 	apierror.Unavailable:      connect.CodeUnavailable,
+}
+
+// Refusals lists the codes that describe one controller's condition, so that
+// another controller may not give them. The least informative is first.
+var Refusals = []apierror.Code{
+	apierror.Unavailable, apierror.NotReady, apierror.Overloaded, apierror.UnknownKey,
+	apierror.LeaseExpired, apierror.StaleReplica, apierror.NoQuorum, apierror.OutcomeUnknown,
+}
+
+// IsCommittedOutcome reports whether err was decided on committed state. For a
+// write it is then the request's final result.
+func IsCommittedOutcome(err error) bool {
+	answer, ok := errors.AsType[*apierror.Error](err)
+	return ok && answer.Index != 0 && !slices.Contains(Refusals, answer.Code)
 }
 
 // EncodeError returns err as a Connect error that DecodeError can restore.

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"net"
 
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -114,7 +115,7 @@ func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c
 	response, err := call(ctx, c.pool, policy, attempt)
 	if err == nil {
 		c.ObserveIndex(Pointer(response).GetIndex())
-	} else if isCommittedOutcome(err) {
+	} else if apicodec.IsCommittedOutcome(err) {
 		c.ObserveIndex(decodeAnswer(err).Index)
 	}
 	return response, err

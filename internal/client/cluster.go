@@ -34,10 +34,8 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
 			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
 		}
-		best.PendingBlocks = append(best.PendingBlocks, view.PendingBlocks...)
+		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 	}
-	slices.Sort(best.PendingBlocks)
-	best.PendingBlocks = slices.Compact(best.PendingBlocks)
 	return best, nil
 }
 

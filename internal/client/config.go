@@ -33,7 +33,7 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 		request.RequestId = NewRequestID()
 	}
 	response, err := callIndexed(ctx, c, writePolicy, attempt)
-	if err == nil || isCommittedOutcome(err) {
+	if err == nil || apicodec.IsCommittedOutcome(err) {
 		c.state.setUnknown(request.RequestId, false)
 		return response, err
 	}
@@ -106,12 +106,16 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 	for _, response := range responses {
 		merged.Committed = merged.Committed || response.Committed
 		merged.Index = max(merged.Index, response.Index)
-		merged.Controllers = append(merged.Controllers, response.Controllers...)
+		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
+		merged.Unsaved = mergeNames(merged.Unsaved, response.Unsaved)
 	}
-	slices.Sort(merged.Controllers)
-	merged.Controllers = slices.Compact(merged.Controllers)
 	c.ObserveIndex(merged.Index)
 	return merged, nil
+}
+
+// mergeNames returns the sorted union of first and second.
+func mergeNames(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 // Unblock lifts a block, committed or not. It needs quorum.

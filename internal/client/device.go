@@ -28,20 +28,30 @@ func (c *Client) ListServices(ctx context.Context, request *apiv1.ListServicesRe
 // roots, and saves it if the client has an identity file. The addresses include
 // each of routers that the identity may use. It works without quorum.
 func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.Credentials, error) {
-	request := &apiv1.GetDirectoryRequest{Routers: routers, MinIndex: c.Index()}
-	directory, err := call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.Directory, error) {
-		return e.device.GetDirectory(ctx, request)
-	})
+	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{Routers: routers})
 	if err != nil {
 		return nil, err
 	}
 	return c.saveCredentials(applyDirectory(c.credentials, directory))
 }
 
+// ResolveRouterNames returns the names of at most 64 routers.
+func (c *Client) ResolveRouterNames(ctx context.Context, routerIDs []uint32) (map[uint32]string, error) {
+	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{RouterIds: routerIDs})
+	return directory.GetRouterNames(), err
+}
+
+func (c *Client) getDirectory(ctx context.Context, request *apiv1.GetDirectoryRequest) (*apiv1.Directory, error) {
+	request.MinIndex = c.Index()
+	return call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.Directory, error) {
+		return e.device.GetDirectory(ctx, request)
+	})
+}
+
 // RenewCertificate is like RefreshDirectory, and also renews the certificate.
 func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error) {
 	response, err := call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RenewCertificateResponse, error) {
-		return e.device.RenewCertificate(ctx, &apiv1.RenewCertificateRequest{})
+		return e.device.RenewCertificate(ctx, &apiv1.RenewCertificateRequest{MinIndex: c.Index()})
 	})
 	if err != nil {
 		return nil, err

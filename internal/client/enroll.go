@@ -38,6 +38,9 @@ func Enroll(ctx context.Context, enrollment Enrollment, options Options) (*pki.C
 	if err != nil {
 		return nil, err
 	}
+	if grant.OidcProvider != "" && enrollment.IDToken == "" {
+		return nil, apierror.New(apierror.InvalidArgument, "this enrollment token needs an ID token from OIDC provider %q", grant.OidcProvider)
+	}
 	pins := make([]pki.Fingerprint, len(grant.RootFingerprints))
 	for index, fingerprint := range grant.RootFingerprints {
 		copy(pins[index][:], fingerprint)
@@ -52,7 +55,7 @@ func Enroll(ctx context.Context, enrollment Enrollment, options Options) (*pki.C
 		key = pki.GenerateKey()
 	}
 	response, err := c.sendEnrollment(ctx, &apiv1.EnrollRequest{
-		Secret: grant.Secret, OidcProvider: grant.OidcProvider, Name: enrollment.Name, IdToken: enrollment.IDToken,
+		Secret: grant.Secret, Name: enrollment.Name, IdToken: enrollment.IDToken,
 		PublicKey: key.Public().(ed25519.PublicKey), ExchangeKey: pki.DeriveExchangeKey(key).PublicKey().Bytes(),
 	})
 	if err != nil {
@@ -88,7 +91,7 @@ func (c *Client) sendEnrollment(ctx context.Context, request *apiv1.EnrollReques
 	ctx, cancel := context.WithTimeout(ctx, enrollmentRetryLimit)
 	defer cancel()
 	for {
-		if response, err := call(ctx, c.pool, writePolicy, attempt); err == nil || isCommittedOutcome(err) {
+		if response, err := call(ctx, c.pool, writePolicy, attempt); err == nil || apicodec.IsCommittedOutcome(err) {
 			return response, err
 		}
 		select {

@@ -42,13 +42,6 @@ var (
 	writePolicy = retryPolicy{hasEffect: true, quorumWindow: 150 * time.Millisecond, silenceLimit: 750 * time.Millisecond}
 )
 
-// refusalRanks lists the codes that another controller may not give, least
-// informative first.
-var refusalRanks = []apierror.Code{
-	apierror.Unavailable, apierror.NotReady, apierror.Overloaded, apierror.UnknownKey,
-	apierror.LeaseExpired, apierror.StaleReplica, apierror.NoQuorum, apierror.OutcomeUnknown,
-}
-
 // pool is the set of controllers that a client may use.
 type pool struct {
 	endpoints []*endpoint
@@ -215,10 +208,10 @@ func (f *failover[Response]) recordFailure(result attemptResult[Response]) error
 	case answer == nil:
 		f.recordUnanswered(result.monitor.endpoint, result.err.Error())
 		return nil
-	case slices.Contains(refusalRanks, answer.Code):
+	case slices.Contains(apicodec.Refusals, answer.Code):
 		f.recordRefusal(answer)
 		return nil
-	case !f.policy.hasEffect || isCommittedOutcome(answer):
+	case !f.policy.hasEffect || apicodec.IsCommittedOutcome(answer):
 		return answer
 	}
 	// The answer describes this attempt only. An earlier one may still apply.
@@ -239,12 +232,6 @@ func decodeAnswer(err error) *apierror.Error {
 	return apicodec.DecodeError(err)
 }
 
-// isCommittedOutcome reports whether err is a write's result from the log.
-func isCommittedOutcome(err error) bool {
-	answer, ok := errors.AsType[*apierror.Error](err)
-	return ok && answer.Index != 0 && !slices.Contains(refusalRanks, answer.Code)
-}
-
 func (f *failover[Response]) recordUnanswered(e *endpoint, reason string) {
 	if f.policy.hasEffect {
 		f.recordRefusal(apierror.New(apierror.OutcomeUnknown, "the request may have reached controller %s: %s", e.address, reason))
@@ -254,7 +241,7 @@ func (f *failover[Response]) recordUnanswered(e *endpoint, reason string) {
 }
 
 func (f *failover[Response]) recordRefusal(refusal *apierror.Error) {
-	if f.refusal == nil || slices.Index(refusalRanks, refusal.Code) > slices.Index(refusalRanks, f.refusal.Code) {
+	if f.refusal == nil || slices.Index(apicodec.Refusals, refusal.Code) > slices.Index(apicodec.Refusals, f.refusal.Code) {
 		f.refusal = refusal
 	}
 }
@@ -326,10 +313,10 @@ func selectFailure(failures []error) error {
 
 // rankFailure puts a final answer above every refusal.
 func rankFailure(err error) int {
-	if rank := slices.Index(refusalRanks, apierror.CodeOf(err)); rank >= 0 {
+	if rank := slices.Index(apicodec.Refusals, apierror.CodeOf(err)); rank >= 0 {
 		return rank
 	}
-	return len(refusalRanks)
+	return len(apicodec.Refusals)
 }
 
 func newSinglePool(e *endpoint) *pool {

@@ -30,6 +30,8 @@ type Node struct {
 	CredentialsFile string `yaml:"credentials"`
 	DataDirectory   string `yaml:"data_dir,omitempty"`
 	ListenAddress   string `yaml:"listen"`
+	// AdvertiseAddress is where others reach the node. Empty means ListenAddress.
+	AdvertiseAddress string `yaml:"advertise,omitempty"`
 	// MetricsAddress is empty if there is no metrics listener.
 	MetricsAddress string `yaml:"metrics_listen"`
 	// LogLevel is debug, info, warn or error. Empty means info.
@@ -46,8 +48,6 @@ type Controller struct {
 // Router is a router's config file.
 type Router struct {
 	Node `yaml:",inline"`
-	// AdvertiseAddress is where others reach the router. Empty means ListenAddress.
-	AdvertiseAddress string `yaml:"advertise,omitempty"`
 }
 
 // Level returns LogLevel, which a Load function has validated.
@@ -79,14 +79,6 @@ func LoadRouter(path string) (Router, error) {
 		return Router{}, err
 	}
 	file.checkNode(&config.Node)
-	file.checkAddress("advertise", config.AdvertiseAddress)
-	field, advertised := "advertise", config.AdvertiseAddress
-	if advertised == "" {
-		field, advertised = "listen", config.ListenAddress
-	}
-	if host, _, _ := net.SplitHostPort(advertised); host == "" || net.ParseIP(host).IsUnspecified() {
-		file.reportField(field, "%q is not an address that others can connect to: set advertise to HOST:PORT", advertised)
-	}
 	return config, file.firstError
 }
 
@@ -101,6 +93,14 @@ func (f *sourceFile) checkNode(node *Node) {
 	f.requireField("credentials", node.CredentialsFile)
 	f.requireField("listen", node.ListenAddress)
 	f.checkAddress("listen", node.ListenAddress)
+	f.checkAddress("advertise", node.AdvertiseAddress)
+	field, advertised := "advertise", node.AdvertiseAddress
+	if advertised == "" {
+		field, advertised = "listen", node.ListenAddress
+	}
+	if host, _, _ := net.SplitHostPort(advertised); host == "" || net.ParseIP(host).IsUnspecified() {
+		f.reportField(field, "%q is not an address that others can connect to: set advertise to HOST:PORT", advertised)
+	}
 	f.checkAddress("metrics_listen", node.MetricsAddress)
 	if node.LogLevel != "" && new(slog.Level).UnmarshalText([]byte(node.LogLevel)) != nil {
 		f.reportField("log_level", "%q is not debug, info, warn or error", node.LogLevel)

@@ -45,11 +45,11 @@ func TestLoadNamesFileAndLine(t *testing.T) {
 }
 
 func TestLoadControllerAppliesDefaults(t *testing.T) {
-	path := writeConfig(t, validFields+"listen: ':7443'\n")
+	path := writeConfig(t, validFields+"listen: ':7443'\nadvertise: c1:7443\n")
 	config, err := LoadController(path)
 	expected := Controller{Node: Node{
 		Version: Version, CredentialsFile: filepath.Join(filepath.Dir(path), "c.pem"), DataDirectory: filepath.Join(filepath.Dir(path), "data"),
-		ListenAddress: ":7443", MetricsAddress: DefaultMetricsAddress,
+		ListenAddress: ":7443", AdvertiseAddress: "c1:7443", MetricsAddress: DefaultMetricsAddress,
 	}}
 	if err != nil || config != expected {
 		t.Fatalf("config = %+v, error = %v, expected %+v", config, err, expected)

@@ -9,7 +9,10 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
+	"math/big"
 	"net"
 	"net/url"
 	"slices"
@@ -36,8 +39,9 @@ type Root struct {
 	// lets a device that has missed a rotation verify the new chains.
 	CrossCertificate []byte
 
-	key    *ecdsa.PrivateKey
-	parsed *x509.Certificate
+	key     *ecdsa.PrivateKey
+	parsed  *x509.Certificate
+	entropy io.Reader
 }
 
 // Issuer is a controller's intermediate CA. It is safe for concurrent use.
@@ -45,34 +49,60 @@ type Issuer struct {
 	clusterID string
 	key       *ecdsa.PrivateKey
 	parsed    *x509.Certificate
-	// chain is what follows a leaf: the intermediate, then any cross certificate.
+	// chain is the intermediate, any cross certificate, and the root.
 	chain [][]byte
 }
 
 // NewRoot returns the CA of a new cluster with a random ID.
-func NewRoot(now time.Time) (*Root, error) {
+func NewRoot(now time.Time) (*Root, error) { return NewRootFromEntropy(rand.Reader, now) }
+
+// NewRootFromEntropy is NewRoot with the source of the cluster ID, the root's
+// key and the keys of IssueController. Equal inputs give an equal certificate.
+func NewRootFromEntropy(entropy io.Reader, now time.Time) (*Root, error) {
 	clusterID := make([]byte, 8)
-	rand.Read(clusterID)
-	return createRoot(hex.EncodeToString(clusterID), now)
+	if _, err := io.ReadFull(entropy, clusterID); err != nil {
+		return nil, err
+	}
+	return createRoot(entropy, hex.EncodeToString(clusterID), now)
 }
 
-func createRoot(clusterID string, now time.Time) (*Root, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+func createRoot(entropy io.Reader, clusterID string, now time.Time) (*Root, error) {
+	key, err := readECDSAKey(entropy)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, err := key.PublicKey.Bytes()
 	if err != nil {
 		return nil, err
 	}
 	// Successive roots need distinct names, or OpenSSL picks the wrong one.
-	template := newAuthorityTemplate(clusterID, "Holdfast root "+rand.Text()[:8], now)
-	parsed, err := signCertificate(template, template, key.Public(), key)
+	template := newAuthorityTemplate(clusterID, fmt.Sprintf("Holdfast root %x", publicKey[1:5]), now)
+	template.SerialNumber = big.NewInt(1)
+	// A nil source of randomness selects RFC 6979 signatures.
+	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
 	if err != nil {
 		return nil, err
 	}
-	return &Root{ClusterID: clusterID, Certificate: parsed.Raw, key: key, parsed: parsed}, nil
+	parsed, err := x509.ParseCertificate(der)
+	return &Root{ClusterID: clusterID, Certificate: der, key: key, parsed: parsed, entropy: entropy}, err
+}
+
+// readECDSAKey samples until the bytes are a valid P-256 scalar.
+func readECDSAKey(entropy io.Reader) (*ecdsa.PrivateKey, error) {
+	scalar := make([]byte, 32)
+	for {
+		if _, err := io.ReadFull(entropy, scalar); err != nil {
+			return nil, err
+		}
+		if key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar); err == nil {
+			return key, nil
+		}
+	}
 }
 
 // NewSuccessor returns a new root for the same cluster, cross-signed by r.
 func (r *Root) NewSuccessor(now time.Time) (*Root, error) {
-	successor, err := createRoot(r.ClusterID, now)
+	successor, err := createRoot(r.entropy, r.ClusterID, now)
 	if err != nil {
 		return nil, err
 	}
@@ -88,60 +118,101 @@ func (r *Root) NewSuccessor(now time.Time) (*Root, error) {
 // IssueController returns credentials with new keys and a new intermediate CA.
 // hosts are the DNS names and IP addresses that HTTPS clients connect to.
 func (r *Root) IssueController(id uint32, name string, hosts []string, now time.Time) (*Credentials, error) {
-	issuerKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	issuerKey, err := readECDSAKey(r.entropy)
 	if err != nil {
 		return nil, err
 	}
-	tlsKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	tlsKey, err := readECDSAKey(r.entropy)
 	if err != nil {
 		return nil, err
 	}
-	credentials := &Credentials{ClusterID: r.ClusterID, Role: RoleController, ID: id, Name: name, Key: GenerateKey(), TLSKey: tlsKey}
-	return r.certifyController(credentials, issuerKey, hosts, now)
+	_, nodeKey, err := ed25519.GenerateKey(r.entropy)
+	if err != nil {
+		return nil, err
+	}
+	credentials := &Credentials{
+		ClusterID: r.ClusterID, Role: RoleController, ID: id, Name: name, Key: nodeKey, Roots: [][]byte{r.Certificate}, TLSKey: tlsKey,
+	}
+	issuerChain, err := r.signIssuer(name, issuerKey.Public(), now)
+	if err != nil {
+		return nil, err
+	}
+	if credentials.Issuer, err = newIssuer(r.ClusterID, issuerKey, issuerChain); err != nil {
+		return nil, err
+	}
+	return credentials.issueControllerLeaf(hosts, now)
 }
 
-// RecertifyController returns a copy of a controller's credentials with the same
-// keys, under r. The copy trusts r in addition to its earlier roots.
-func (r *Root) RecertifyController(credentials *Credentials, now time.Time) (*Credentials, error) {
-	hosts, err := credentials.readHosts()
+// CertifyIssuer signs the existing intermediate key of the named controller, and
+// returns the input of WithIssuerChain. issuerKey is a DER SubjectPublicKeyInfo.
+func (r *Root) CertifyIssuer(name string, issuerKey []byte, now time.Time) ([][]byte, error) {
+	publicKey, err := x509.ParsePKIXPublicKey(issuerKey)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("parse the issuer key of controller %q: %w", name, err)
 	}
-	if credentials.ClusterID != r.ClusterID {
-		return nil, fmt.Errorf("credentials are for cluster %q, expected %q", credentials.ClusterID, r.ClusterID)
-	}
-	return r.certifyController(credentials, credentials.Issuer.key, hosts, now)
+	return r.signIssuer(name, publicKey, now)
 }
 
-func (r *Root) certifyController(credentials *Credentials, issuerKey *ecdsa.PrivateKey, hosts []string, now time.Time) (*Credentials, error) {
-	template := newAuthorityTemplate(r.ClusterID, "Holdfast controller "+credentials.Name, now)
+func (r *Root) signIssuer(name string, publicKey crypto.PublicKey, now time.Time) ([][]byte, error) {
+	template := newAuthorityTemplate(r.ClusterID, "Holdfast controller "+name, now)
 	template.MaxPathLenZero = true
-	parsed, err := signCertificate(template, r.parsed, issuerKey.Public(), r.key)
+	intermediate, err := signCertificate(template, r.parsed, publicKey, r.key)
 	if err != nil {
 		return nil, err
 	}
-	result := *credentials
-	result.Issuer = &Issuer{clusterID: r.ClusterID, key: issuerKey, parsed: parsed, chain: [][]byte{parsed.Raw}}
 	if r.CrossCertificate != nil {
-		result.Issuer.chain = append(result.Issuer.chain, r.CrossCertificate)
+		return [][]byte{intermediate.Raw, r.CrossCertificate, r.Certificate}, nil
 	}
-	result.Roots = MergeDER([][]byte{r.Certificate}, credentials.Roots)
-	return result.issueControllerLeaf(hosts, r.Certificate, now)
+	return [][]byte{intermediate.Raw, r.Certificate}, nil
 }
 
-// RenewControllerLeaf returns a copy of a controller's credentials with a leaf
-// that is valid from now.
-func (c *Credentials) RenewControllerLeaf(now time.Time) (*Credentials, error) {
-	hosts, err := c.readHosts()
+func newIssuer(clusterID string, key *ecdsa.PrivateKey, chain [][]byte) (*Issuer, error) {
+	certificates, err := parseChain(chain)
 	if err != nil {
 		return nil, err
 	}
-	return c.issueControllerLeaf(hosts, c.Chain[len(c.Chain)-1], now)
+	if len(chain) < 2 || !key.PublicKey.Equal(certificates[0].PublicKey) {
+		return nil, errors.New("the issuer chain does not certify this controller's issuer key")
+	}
+	return &Issuer{clusterID: clusterID, key: key, parsed: certificates[0], chain: chain}, nil
 }
 
-// issueControllerLeaf ends the chain with root, because an enrolling client
+// WithIssuerChain returns a copy of a controller's credentials with the same keys
+// under another root, which c.Roots must hold.
+func (c *Credentials) WithIssuerChain(issuerChain [][]byte, now time.Time) (*Credentials, error) {
+	_, hosts, err := c.readLeaf()
+	if err != nil {
+		return nil, err
+	}
+	rotated := *c
+	if rotated.Issuer, err = newIssuer(c.ClusterID, c.Issuer.key, issuerChain); err != nil {
+		return nil, err
+	}
+	issued, err := rotated.issueControllerLeaf(hosts, now)
+	if err != nil {
+		return nil, err
+	}
+	return issued.WithChain(issued.Chain, c.Roots)
+}
+
+// RenewControllerLeaf returns c if its leaf covers host and is neither due for
+// renewal nor from the future. Otherwise it returns a copy with a new leaf.
+func (c *Credentials) RenewControllerLeaf(host string, now time.Time) (*Credentials, error) {
+	leaf, hosts, err := c.readLeaf()
+	if err != nil {
+		return nil, err
+	}
+	if leaf.VerifyHostname(host) != nil && !slices.Contains(hosts, host) {
+		hosts = append(hosts, host)
+	} else if leaf.NotAfter.Sub(now) > RenewalWindow && leaf.NotBefore.Before(now) {
+		return c, nil
+	}
+	return c.issueControllerLeaf(hosts, now)
+}
+
+// issueControllerLeaf ends the chain with the root, because an enrolling client
 // holds only that root's Fingerprint.
-func (c *Credentials) issueControllerLeaf(hosts []string, root []byte, now time.Time) (*Credentials, error) {
+func (c *Credentials) issueControllerLeaf(hosts []string, now time.Time) (*Credentials, error) {
 	template := newLeafTemplate(c.ClusterID, Subject{Role: RoleController, ID: c.ID, Name: c.Name, PublicKey: c.PublicKey()}, now)
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
@@ -155,23 +226,19 @@ func (c *Credentials) issueControllerLeaf(hosts []string, root []byte, now time.
 		return nil, err
 	}
 	result := *c
-	result.Chain = append(chain, root)
+	result.Chain = append(chain, c.Issuer.chain[len(c.Issuer.chain)-1])
 	return &result, nil
 }
 
-func (c *Credentials) readHosts() ([]string, error) {
-	if c.Issuer == nil {
-		return nil, fmt.Errorf("credentials %q have role %q, expected %q", c.Name, c.Role, RoleController)
+func (c *Credentials) readLeaf() (leaf *x509.Certificate, hosts []string, err error) {
+	if leaf, err = x509.ParseCertificate(c.Chain[0]); err != nil {
+		return nil, nil, err
 	}
-	leaf, err := x509.ParseCertificate(c.Chain[0])
-	if err != nil {
-		return nil, err
-	}
-	hosts := leaf.DNSNames
+	hosts = leaf.DNSNames
 	for _, address := range leaf.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
-	return hosts, nil
+	return leaf, hosts, nil
 }
 
 // MergeDER returns first, followed by the certificates or keys of second that it lacks.
@@ -215,7 +282,7 @@ func (i *Issuer) signLeaf(template *x509.Certificate, publicKey crypto.PublicKey
 	if err != nil {
 		return nil, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
 	}
-	return append([][]byte{leaf}, i.chain...), nil
+	return append([][]byte{leaf}, i.chain[:len(i.chain)-1]...), nil
 }
 
 func newAuthorityTemplate(clusterID, name string, now time.Time) *x509.Certificate {

@@ -32,7 +32,8 @@ type Credentials struct {
 	// Roots is DER. It has several entries during a rotation of the CA.
 	Roots [][]byte
 	// RevokedIssuers holds the DER SubjectPublicKeyInfo of removed controllers'
-	// intermediate CAs. ClientTLS refuses servers that they signed.
+	// intermediate CAs. ClientTLS refuses controllers that they signed. Routers
+	// and devices keep their certificates, whose keys are in committed state.
 	RevokedIssuers [][]byte
 	// Controllers holds HOST:PORT addresses.
 	Controllers []string

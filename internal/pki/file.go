@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -163,16 +164,16 @@ func (c *Credentials) loadControllerKeys(blocks bundle) error {
 	if err != nil {
 		return err
 	}
-	chain, err := parseChain(c.Chain)
+	leaf, _, err := c.readLeaf()
 	if err != nil {
 		return err
 	}
-	if len(chain) < 3 || !tlsKey.PublicKey.Equal(chain[0].PublicKey) || !issuerKey.PublicKey.Equal(chain[1].PublicKey) {
-		return errors.New("controller keys do not match the certificate chain")
+	if !tlsKey.PublicKey.Equal(leaf.PublicKey) {
+		return errors.New("the controller's TLS key does not match its certificate")
 	}
 	c.TLSKey = tlsKey
-	c.Issuer = &Issuer{clusterID: c.ClusterID, key: issuerKey, parsed: chain[1], chain: c.Chain[1 : len(c.Chain)-1]}
-	return nil
+	c.Issuer, err = newIssuer(c.ClusterID, issuerKey, c.Chain[1:])
+	return err
 }
 
 // Save writes the root's certificates and private key atomically, with mode 0600.
@@ -203,7 +204,7 @@ func parseRoot(content []byte) (*Root, error) {
 	if len(chain) == 0 || !key.PublicKey.Equal(chain[0].PublicKey) || len(chain[0].Subject.Organization) != 1 {
 		return nil, errors.New("root key does not match the certificate")
 	}
-	root := &Root{ClusterID: chain[0].Subject.Organization[0], Certificate: chain[0].Raw, key: key, parsed: chain[0]}
+	root := &Root{ClusterID: chain[0].Subject.Organization[0], Certificate: chain[0].Raw, key: key, parsed: chain[0], entropy: rand.Reader}
 	if len(chain) > 1 {
 		root.CrossCertificate = chain[1].Raw
 	}

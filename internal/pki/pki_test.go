@@ -33,6 +33,13 @@ func createCluster() (root *Root, controller, device *Credentials) {
 	return root, controller, must(controller.IssueCredentials(RoleIdentity, 7, "scanner", GenerateKey(), issueTime))
 }
 
+func rotateRoot(root *Root, controller *Credentials) *Credentials {
+	successor := must(root.NewSuccessor(issueTime))
+	trusting := *controller
+	trusting.Roots = [][]byte{successor.Certificate, root.Certificate}
+	return must(trusting.WithIssuerChain(must(successor.CertifyIssuer(controller.Name, controller.Issuer.PublicKey(), issueTime)), issueTime))
+}
+
 // runHandshake returns the server's state, and the errors of both ends.
 func runHandshake(t *testing.T, client, server *tls.Config) (tls.ConnectionState, error) {
 	t.Helper()
@@ -68,7 +75,7 @@ func TestHandshakeAcceptance(t *testing.T) {
 	_, _, foreignDevice := createCluster()
 	foreignDevice.ClusterID, foreignDevice.Roots = device.ClusterID, device.Roots
 
-	rivalController := must(must(createRoot(root.ClusterID, issueTime)).IssueController(1, "c1", nil, issueTime))
+	rivalController := must(must(createRoot(rand.Reader, root.ClusterID, issueTime)).IssueController(1, "c1", nil, issueTime))
 	rivalDevice := must(rivalController.IssueCredentials(RoleIdentity, 7, "scanner", GenerateKey(), issueTime))
 	rivalDevice.Roots = device.Roots
 	splicedDevice := *rivalDevice
@@ -78,12 +85,12 @@ func TestHandshakeAcceptance(t *testing.T) {
 	subordinate := must(signCertificate(newAuthorityTemplate(root.ClusterID, "subordinate", issueTime),
 		controller.Issuer.parsed, subordinateKey.Public(), controller.Issuer.key))
 	subordinateController := *controller
-	subordinateController.Issuer = &Issuer{root.ClusterID, subordinateKey, subordinate, [][]byte{subordinate.Raw, device.Chain[1]}}
+	subordinateController.Issuer = &Issuer{root.ClusterID, subordinateKey, subordinate, [][]byte{subordinate.Raw, device.Chain[1], root.Certificate}}
 	subordinateDevice := must(subordinateController.IssueCredentials(RoleIdentity, 7, "scanner", GenerateKey(), issueTime))
 
 	informedDevice := *device
 	informedDevice.RevokedIssuers = [][]byte{controller.Issuer.PublicKey()}
-	rotated := must(must(root.NewSuccessor(issueTime)).RecertifyController(controller, issueTime))
+	rotated := rotateRoot(root, controller)
 	retired := *rotated
 	retired.Roots = rotated.Roots[:1]
 	pins := []Fingerprint{must(FingerprintRoot(root.Certificate))}
@@ -120,8 +127,8 @@ func TestStandardVerifierAcceptsController(t *testing.T) {
 	root, controller, _ := createCluster()
 	pool := x509.NewCertPool()
 	pool.AppendCertsFromPEM(EncodeRoots([][]byte{root.Certificate}))
-	rotated := must(must(root.NewSuccessor(issueTime)).RecertifyController(controller, issueTime))
-	for _, server := range []*Credentials{controller, rotated, must(rotated.RenewControllerLeaf(issueTime))} {
+	rotated := rotateRoot(root, controller)
+	for _, server := range []*Credentials{controller, rotated, must(rotated.RenewControllerLeaf("moved.example", issueTime))} {
 		client := &tls.Config{RootCAs: pool, ServerName: "c1.example", Time: func() time.Time { return issueTime }}
 		if _, err := runHandshake(t, client, server.ServerTLS(ProtocolHTTP1)); err != nil {
 			t.Error(err)

@@ -45,7 +45,7 @@ func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config 
 		if err != nil {
 			return err
 		}
-		if c.isIssuerRevoked(peer.IssuerKey) {
+		if peer.Role == RoleController && c.isIssuerRevoked(peer.IssuerKey) {
 			return fmt.Errorf("%w: the issuer of %q belongs to a removed controller", ErrUntrusted, peer.Name)
 		}
 		return checkRole(peer, expectedRole)

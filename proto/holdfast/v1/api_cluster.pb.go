@@ -23,6 +23,167 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PendingBlocks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format version, which is 1.
+	Version       uint32          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Blocks        []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingBlocks) Reset() {
+	*x = PendingBlocks{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingBlocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingBlocks) ProtoMessage() {}
+
+func (x *PendingBlocks) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingBlocks.ProtoReflect.Descriptor instead.
+func (*PendingBlocks) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PendingBlocks) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PendingBlocks) GetBlocks() []*PendingBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// PendingBlock is an emergency deny that is not known to be committed.
+type PendingBlock struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	Identity   string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Cluster time of the request, or 0 while that is unknown. Only a later
+	// unblock lifts the block.
+	DecidedMs     int64 `protobuf:"varint,3,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingBlock) Reset() {
+	*x = PendingBlock{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingBlock) ProtoMessage() {}
+
+func (x *PendingBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingBlock.ProtoReflect.Descriptor instead.
+func (*PendingBlock) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PendingBlock) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *PendingBlock) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *PendingBlock) GetDecidedMs() int64 {
+	if x != nil {
+		return x.DecidedMs
+	}
+	return 0
+}
+
+type ShareBlocksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the blocks are on the receiver's disk.
+	Saved         bool `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareBlocksResponse) Reset() {
+	*x = ShareBlocksResponse{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareBlocksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareBlocksResponse) ProtoMessage() {}
+
+func (x *ShareBlocksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareBlocksResponse.ProtoReflect.Descriptor instead.
+func (*ShareBlocksResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShareBlocksResponse) GetSaved() bool {
+	if x != nil {
+		return x.Saved
+	}
+	return false
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -31,7 +192,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +204,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +217,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{0}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 // ClusterStatus is one controller's view.
@@ -88,7 +249,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +261,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +274,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -227,7 +388,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +400,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +413,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetAgeMs() int64 {
@@ -299,7 +460,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +472,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +485,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberStatus) GetId() uint32 {
@@ -421,7 +582,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +594,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +607,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferLeaderRequest) GetTarget() string {
@@ -465,7 +626,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +638,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +651,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -512,7 +673,7 @@ type RotateSigningKeyRequest struct {
 
 func (x *RotateSigningKeyRequest) Reset() {
 	*x = RotateSigningKeyRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +685,7 @@ func (x *RotateSigningKeyRequest) String() string {
 func (*RotateSigningKeyRequest) ProtoMessage() {}
 
 func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +698,7 @@ func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RotateSigningKeyRequest) GetController() string {
@@ -565,7 +726,7 @@ type RotateSigningKeyResponse struct {
 
 func (x *RotateSigningKeyResponse) Reset() {
 	*x = RotateSigningKeyResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +738,7 @@ func (x *RotateSigningKeyResponse) String() string {
 func (*RotateSigningKeyResponse) ProtoMessage() {}
 
 func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +751,7 @@ func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RotateSigningKeyResponse) GetIndex() uint64 {
@@ -616,7 +777,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +789,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +802,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupRequest) GetMinIndex() uint64 {
@@ -660,7 +821,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +833,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +846,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -703,7 +864,7 @@ type WatchAuditRequest struct {
 
 func (x *WatchAuditRequest) Reset() {
 	*x = WatchAuditRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +876,7 @@ func (x *WatchAuditRequest) String() string {
 func (*WatchAuditRequest) ProtoMessage() {}
 
 func (x *WatchAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +889,7 @@ func (x *WatchAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAuditRequest.ProtoReflect.Descriptor instead.
 func (*WatchAuditRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type AuditEvent struct {
@@ -753,7 +914,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +926,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +939,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -855,7 +1016,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1028,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1041,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverRequest) GetSurvivors() []string {
@@ -909,14 +1070,20 @@ type RecoverResponse struct {
 	LastWriteIndex     uint64 `protobuf:"varint,5,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
 	LastWriteTimeMs    int64  `protobuf:"varint,6,opt,name=last_write_time_ms,json=lastWriteTimeMs,proto3" json:"last_write_time_ms,omitempty"`
 	// Controllers that the recovery removes.
-	Removed       []string `protobuf:"bytes,7,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []string `protobuf:"bytes,7,rep,name=removed,proto3" json:"removed,omitempty"`
+	// Those of removed that are still running and reachable.
+	ReachableRemoved []string `protobuf:"bytes,8,rep,name=reachable_removed,json=reachableRemoved,proto3" json:"reachable_removed,omitempty"`
+	// Adopted writes that were not known to be committed.
+	UncommittedWriteCount uint32 `protobuf:"varint,9,opt,name=uncommitted_write_count,json=uncommittedWriteCount,proto3" json:"uncommitted_write_count,omitempty"`
+	// The first index of the new epoch.
+	Index         uint64 `protobuf:"varint,10,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1095,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1108,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverResponse) GetClusterEpoch() uint64 {
@@ -993,11 +1160,43 @@ func (x *RecoverResponse) GetRemoved() []string {
 	return nil
 }
 
+func (x *RecoverResponse) GetReachableRemoved() []string {
+	if x != nil {
+		return x.ReachableRemoved
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetUncommittedWriteCount() uint32 {
+	if x != nil {
+		return x.UncommittedWriteCount
+	}
+	return 0
+}
+
+func (x *RecoverResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_holdfast_v1_api_cluster_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\"\x12\n" +
+	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\"\\\n" +
+	"\rPendingBlocks\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"j\n" +
+	"\fPendingBlock\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x1d\n" +
+	"\n" +
+	"decided_ms\x18\x03 \x01(\x03R\tdecidedMs\"+\n" +
+	"\x13ShareBlocksResponse\x12\x14\n" +
+	"\x05saved\x18\x01 \x01(\bR\x05saved\"\x12\n" +
 	"\x10GetStatusRequest\"\xf2\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
@@ -1069,7 +1268,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05count\x18\t \x01(\x04R\x05count\"G\n" +
 	"\x0eRecoverRequest\x12\x1c\n" +
 	"\tsurvivors\x18\x01 \x03(\tR\tsurvivors\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xab\x02\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xa6\x03\n" +
 	"\x0fRecoverResponse\x12#\n" +
 	"\rcluster_epoch\x18\x01 \x01(\x04R\fclusterEpoch\x12!\n" +
 	"\fadopted_from\x18\x02 \x01(\tR\vadoptedFrom\x12,\n" +
@@ -1077,7 +1276,11 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x15last_write_request_id\x18\x04 \x01(\tR\x12lastWriteRequestId\x12(\n" +
 	"\x10last_write_index\x18\x05 \x01(\x04R\x0elastWriteIndex\x12+\n" +
 	"\x12last_write_time_ms\x18\x06 \x01(\x03R\x0flastWriteTimeMs\x12\x18\n" +
-	"\aremoved\x18\a \x03(\tR\aremoved2\x9f\x03\n" +
+	"\aremoved\x18\a \x03(\tR\aremoved\x12+\n" +
+	"\x11reachable_removed\x18\b \x03(\tR\x10reachableRemoved\x126\n" +
+	"\x17uncommitted_write_count\x18\t \x01(\rR\x15uncommittedWriteCount\x12\x14\n" +
+	"\x05index\x18\n" +
+	" \x01(\x04R\x05index2\x9f\x03\n" +
 	"\x0eClusterService\x12F\n" +
 	"\tGetStatus\x12\x1d.holdfast.v1.GetStatusRequest\x1a\x1a.holdfast.v1.ClusterStatus\x12Y\n" +
 	"\x0eTransferLeader\x12\".holdfast.v1.TransferLeaderRequest\x1a#.holdfast.v1.TransferLeaderResponse\x12_\n" +
@@ -1086,7 +1289,9 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"WatchAudit\x12\x1e.holdfast.v1.WatchAuditRequest\x1a\x17.holdfast.v1.AuditEvent0\x012T\n" +
 	"\fLocalService\x12D\n" +
-	"\aRecover\x12\x1b.holdfast.v1.RecoverRequest\x1a\x1c.holdfast.v1.RecoverResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\aRecover\x12\x1b.holdfast.v1.RecoverRequest\x1a\x1c.holdfast.v1.RecoverResponse2[\n" +
+	"\fBlockService\x12K\n" +
+	"\vShareBlocks\x12\x1a.holdfast.v1.PendingBlocks\x1a .holdfast.v1.ShareBlocksResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_cluster_proto_rawDescOnce sync.Once
@@ -1100,44 +1305,50 @@ func file_holdfast_v1_api_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_cluster_proto_rawDescData
 }
 
-var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_holdfast_v1_api_cluster_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),         // 0: holdfast.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 1: holdfast.v1.ClusterStatus
-	(*Lease)(nil),                    // 2: holdfast.v1.Lease
-	(*MemberStatus)(nil),             // 3: holdfast.v1.MemberStatus
-	(*TransferLeaderRequest)(nil),    // 4: holdfast.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 5: holdfast.v1.TransferLeaderResponse
-	(*RotateSigningKeyRequest)(nil),  // 6: holdfast.v1.RotateSigningKeyRequest
-	(*RotateSigningKeyResponse)(nil), // 7: holdfast.v1.RotateSigningKeyResponse
-	(*BackupRequest)(nil),            // 8: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),              // 9: holdfast.v1.BackupChunk
-	(*WatchAuditRequest)(nil),        // 10: holdfast.v1.WatchAuditRequest
-	(*AuditEvent)(nil),               // 11: holdfast.v1.AuditEvent
-	(*RecoverRequest)(nil),           // 12: holdfast.v1.RecoverRequest
-	(*RecoverResponse)(nil),          // 13: holdfast.v1.RecoverResponse
+	(*PendingBlocks)(nil),            // 0: holdfast.v1.PendingBlocks
+	(*PendingBlock)(nil),             // 1: holdfast.v1.PendingBlock
+	(*ShareBlocksResponse)(nil),      // 2: holdfast.v1.ShareBlocksResponse
+	(*GetStatusRequest)(nil),         // 3: holdfast.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 4: holdfast.v1.ClusterStatus
+	(*Lease)(nil),                    // 5: holdfast.v1.Lease
+	(*MemberStatus)(nil),             // 6: holdfast.v1.MemberStatus
+	(*TransferLeaderRequest)(nil),    // 7: holdfast.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 8: holdfast.v1.TransferLeaderResponse
+	(*RotateSigningKeyRequest)(nil),  // 9: holdfast.v1.RotateSigningKeyRequest
+	(*RotateSigningKeyResponse)(nil), // 10: holdfast.v1.RotateSigningKeyResponse
+	(*BackupRequest)(nil),            // 11: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),              // 12: holdfast.v1.BackupChunk
+	(*WatchAuditRequest)(nil),        // 13: holdfast.v1.WatchAuditRequest
+	(*AuditEvent)(nil),               // 14: holdfast.v1.AuditEvent
+	(*RecoverRequest)(nil),           // 15: holdfast.v1.RecoverRequest
+	(*RecoverResponse)(nil),          // 16: holdfast.v1.RecoverResponse
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
-	2,  // 0: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
-	3,  // 1: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
-	2,  // 2: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	0,  // 3: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	4,  // 4: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	6,  // 5: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	8,  // 6: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	10, // 7: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	12, // 8: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	1,  // 9: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	5,  // 10: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	7,  // 11: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	9,  // 12: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	11, // 13: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	13, // 14: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	9,  // [9:15] is the sub-list for method output_type
-	3,  // [3:9] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	1,  // 0: holdfast.v1.PendingBlocks.blocks:type_name -> holdfast.v1.PendingBlock
+	5,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
+	6,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
+	5,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
+	3,  // 4: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	7,  // 5: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	9,  // 6: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	11, // 7: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	13, // 8: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	15, // 9: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	0,  // 10: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	4,  // 11: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	8,  // 12: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	10, // 13: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	12, // 14: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	14, // 15: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	16, // 16: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	2,  // 17: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_cluster_proto_init() }
@@ -1151,9 +1362,9 @@ func file_holdfast_v1_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_cluster_proto_rawDesc), len(file_holdfast_v1_api_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_holdfast_v1_api_cluster_proto_goTypes,
 		DependencyIndexes: file_holdfast_v1_api_cluster_proto_depIdxs,

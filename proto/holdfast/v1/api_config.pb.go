@@ -951,8 +951,11 @@ type BlockResponse struct {
 	Committed bool `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
 	// The index of the commit, or 0.
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// Controllers that are known to enforce the block and have stored it durably.
-	Controllers   []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	// Controllers that are known to enforce the block.
+	Controllers []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	// Those of controllers whose disk has not stored the block, so that it would
+	// not survive their restart by itself.
+	Unsaved       []string `protobuf:"bytes,4,rep,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1007,13 @@ func (x *BlockResponse) GetIndex() uint64 {
 func (x *BlockResponse) GetControllers() []string {
 	if x != nil {
 		return x.Controllers
+	}
+	return nil
+}
+
+func (x *BlockResponse) GetUnsaved() []string {
+	if x != nil {
+		return x.Unsaved
 	}
 	return nil
 }
@@ -1077,11 +1087,12 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"*\n" +
 	"\fBlockRequest\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"e\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\x7f\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
-	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers2\xce\x03\n" +
+	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12\x18\n" +
+	"\aunsaved\x18\x04 \x03(\tR\aunsaved2\xce\x03\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +

@@ -363,6 +363,11 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 		copy(tmpContainer, rhs)
 		r.Controllers = tmpContainer
 	}
+	if rhs := m.Unsaved; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unsaved = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -876,6 +881,15 @@ func (this *BlockResponse) EqualVT(that *BlockResponse) bool {
 	}
 	for i, vx := range this.Controllers {
 		vy := that.Controllers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Unsaved) != len(that.Unsaved) {
+		return false
+	}
+	for i, vx := range this.Unsaved {
+		vy := that.Unsaved[i]
 		if vx != vy {
 			return false
 		}
@@ -1777,6 +1791,15 @@ func (m *BlockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unsaved) > 0 {
+		for iNdEx := len(m.Unsaved) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unsaved[iNdEx])
+			copy(dAtA[i:], m.Unsaved[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsaved[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.Controllers) > 0 {
 		for iNdEx := len(m.Controllers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Controllers[iNdEx])
@@ -2164,6 +2187,12 @@ func (m *BlockResponse) SizeVT() (n int) {
 	}
 	if len(m.Controllers) > 0 {
 		for _, s := range m.Controllers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Unsaved) > 0 {
+		for _, s := range m.Unsaved {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4374,6 +4403,38 @@ func (m *BlockResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Controllers = append(m.Controllers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unsaved = append(m.Unsaved, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -30,11 +30,11 @@ type EnrollRequest struct {
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// X25519. Used if the token is for a router.
 	ExchangeKey []byte `protobuf:"bytes,3,opt,name=exchange_key,json=exchangeKey,proto3" json:"exchange_key,omitempty"`
-	// The new identity's name, if the secret belongs to an EnrollmentKey.
+	// The new identity's name, if the secret belongs to an EnrollmentKey. With
+	// id_token, an optional name for this one of the person's devices.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	// For a staff identity, in place of secret.
-	OidcProvider  string `protobuf:"bytes,5,opt,name=oidc_provider,json=oidcProvider,proto3" json:"oidc_provider,omitempty"`
-	IdToken       string `protobuf:"bytes,6,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	// An OIDC ID token, for a staff identity, in place of secret.
+	IdToken       string `protobuf:"bytes,5,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,13 +93,6 @@ func (x *EnrollRequest) GetExchangeKey() []byte {
 func (x *EnrollRequest) GetName() string {
 	if x != nil {
 		return x.Name
-	}
-	return ""
-}
-
-func (x *EnrollRequest) GetOidcProvider() string {
-	if x != nil {
-		return x.OidcProvider
 	}
 	return ""
 }
@@ -468,7 +461,9 @@ type GetDirectoryRequest struct {
 	// Routers to include if the caller may use them, however many others there are.
 	Routers []string `protobuf:"bytes,1,rep,name=routers,proto3" json:"routers,omitempty"`
 	// As in LoginRequest.
-	MinIndex      uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MinIndex uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// At most 64 routers to name, such as those of a circuit's path.
+	RouterIds     []uint32 `protobuf:"varint,3,rep,packed,name=router_ids,json=routerIds,proto3" json:"router_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +512,13 @@ func (x *GetDirectoryRequest) GetMinIndex() uint64 {
 	return 0
 }
 
+func (x *GetDirectoryRequest) GetRouterIds() []uint32 {
+	if x != nil {
+		return x.RouterIds
+	}
+	return nil
+}
+
 // Directory tells a device where its cluster is and whom to trust.
 type Directory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -528,8 +530,10 @@ type Directory struct {
 	Roots [][]byte `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`
 	// DER SubjectPublicKeyInfo of removed controllers' intermediate CAs.
 	RevokedIssuers [][]byte `protobuf:"bytes,5,rep,name=revoked_issuers,json=revokedIssuers,proto3" json:"revoked_issuers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For the request's router_ids.
+	RouterNames   map[uint32]string `protobuf:"bytes,6,rep,name=router_names,json=routerNames,proto3" json:"router_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -597,6 +601,13 @@ func (x *Directory) GetRevokedIssuers() [][]byte {
 	return nil
 }
 
+func (x *Directory) GetRouterNames() map[uint32]string {
+	if x != nil {
+		return x.RouterNames
+	}
+	return nil
+}
+
 type RouterAddress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -650,7 +661,9 @@ func (x *RouterAddress) GetAddress() string {
 }
 
 type RenewCertificateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LoginRequest.
+	MinIndex      uint64 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +696,13 @@ func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RenewCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RenewCertificateRequest) Descriptor() ([]byte, []int) {
 	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RenewCertificateRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
 }
 
 type RenewCertificateResponse struct {
@@ -742,15 +762,14 @@ var File_holdfast_v1_api_device_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\n" +
-	"\x1choldfast/v1/api_device.proto\x12\vholdfast.v1\"\xbd\x01\n" +
+	"\x1choldfast/v1/api_device.proto\x12\vholdfast.v1\"\x98\x01\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
 	"\fexchange_key\x18\x03 \x01(\fR\vexchangeKey\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\x12#\n" +
-	"\roidc_provider\x18\x05 \x01(\tR\foidcProvider\x12\x19\n" +
-	"\bid_token\x18\x06 \x01(\tR\aidToken\"r\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x19\n" +
+	"\bid_token\x18\x05 \x01(\tR\aidToken\"r\n" +
 	"\x0eEnrollResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x124\n" +
@@ -775,20 +794,27 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
-	"attributes\"L\n" +
+	"attributes\"k\n" +
 	"\x13GetDirectoryRequest\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\tR\arouters\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\xb8\x01\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1d\n" +
+	"\n" +
+	"router_ids\x18\x03 \x03(\rR\trouterIds\"\xc4\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x124\n" +
 	"\arouters\x18\x03 \x03(\v2\x1a.holdfast.v1.RouterAddressR\arouters\x12\x14\n" +
 	"\x05roots\x18\x04 \x03(\fR\x05roots\x12'\n" +
-	"\x0frevoked_issuers\x18\x05 \x03(\fR\x0erevokedIssuers\"=\n" +
+	"\x0frevoked_issuers\x18\x05 \x03(\fR\x0erevokedIssuers\x12J\n" +
+	"\frouter_names\x18\x06 \x03(\v2'.holdfast.v1.Directory.RouterNamesEntryR\vrouterNames\x1a>\n" +
+	"\x10RouterNamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
 	"\rRouterAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x19\n" +
-	"\x17RenewCertificateRequest\"f\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"6\n" +
+	"\x17RenewCertificateRequest\x12\x1b\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"f\n" +
 	"\x18RenewCertificateResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.holdfast.v1.DirectoryR\tdirectory2\x92\x03\n" +
@@ -811,7 +837,7 @@ func file_holdfast_v1_api_device_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_device_proto_rawDescData
 }
 
-var file_holdfast_v1_api_device_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_holdfast_v1_api_device_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_holdfast_v1_api_device_proto_goTypes = []any{
 	(*EnrollRequest)(nil),            // 0: holdfast.v1.EnrollRequest
 	(*EnrollResponse)(nil),           // 1: holdfast.v1.EnrollResponse
@@ -825,27 +851,29 @@ var file_holdfast_v1_api_device_proto_goTypes = []any{
 	(*RouterAddress)(nil),            // 9: holdfast.v1.RouterAddress
 	(*RenewCertificateRequest)(nil),  // 10: holdfast.v1.RenewCertificateRequest
 	(*RenewCertificateResponse)(nil), // 11: holdfast.v1.RenewCertificateResponse
+	nil,                              // 12: holdfast.v1.Directory.RouterNamesEntry
 }
 var file_holdfast_v1_api_device_proto_depIdxs = []int32{
 	8,  // 0: holdfast.v1.EnrollResponse.directory:type_name -> holdfast.v1.Directory
 	6,  // 1: holdfast.v1.ListServicesResponse.services:type_name -> holdfast.v1.DialableService
 	9,  // 2: holdfast.v1.Directory.routers:type_name -> holdfast.v1.RouterAddress
-	8,  // 3: holdfast.v1.RenewCertificateResponse.directory:type_name -> holdfast.v1.Directory
-	0,  // 4: holdfast.v1.DeviceService.Enroll:input_type -> holdfast.v1.EnrollRequest
-	2,  // 5: holdfast.v1.DeviceService.Login:input_type -> holdfast.v1.LoginRequest
-	4,  // 6: holdfast.v1.DeviceService.ListServices:input_type -> holdfast.v1.ListServicesRequest
-	7,  // 7: holdfast.v1.DeviceService.GetDirectory:input_type -> holdfast.v1.GetDirectoryRequest
-	10, // 8: holdfast.v1.DeviceService.RenewCertificate:input_type -> holdfast.v1.RenewCertificateRequest
-	1,  // 9: holdfast.v1.DeviceService.Enroll:output_type -> holdfast.v1.EnrollResponse
-	3,  // 10: holdfast.v1.DeviceService.Login:output_type -> holdfast.v1.LoginResponse
-	5,  // 11: holdfast.v1.DeviceService.ListServices:output_type -> holdfast.v1.ListServicesResponse
-	8,  // 12: holdfast.v1.DeviceService.GetDirectory:output_type -> holdfast.v1.Directory
-	11, // 13: holdfast.v1.DeviceService.RenewCertificate:output_type -> holdfast.v1.RenewCertificateResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	12, // 3: holdfast.v1.Directory.router_names:type_name -> holdfast.v1.Directory.RouterNamesEntry
+	8,  // 4: holdfast.v1.RenewCertificateResponse.directory:type_name -> holdfast.v1.Directory
+	0,  // 5: holdfast.v1.DeviceService.Enroll:input_type -> holdfast.v1.EnrollRequest
+	2,  // 6: holdfast.v1.DeviceService.Login:input_type -> holdfast.v1.LoginRequest
+	4,  // 7: holdfast.v1.DeviceService.ListServices:input_type -> holdfast.v1.ListServicesRequest
+	7,  // 8: holdfast.v1.DeviceService.GetDirectory:input_type -> holdfast.v1.GetDirectoryRequest
+	10, // 9: holdfast.v1.DeviceService.RenewCertificate:input_type -> holdfast.v1.RenewCertificateRequest
+	1,  // 10: holdfast.v1.DeviceService.Enroll:output_type -> holdfast.v1.EnrollResponse
+	3,  // 11: holdfast.v1.DeviceService.Login:output_type -> holdfast.v1.LoginResponse
+	5,  // 12: holdfast.v1.DeviceService.ListServices:output_type -> holdfast.v1.ListServicesResponse
+	8,  // 13: holdfast.v1.DeviceService.GetDirectory:output_type -> holdfast.v1.Directory
+	11, // 14: holdfast.v1.DeviceService.RenewCertificate:output_type -> holdfast.v1.RenewCertificateResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_device_proto_init() }
@@ -859,7 +887,7 @@ func file_holdfast_v1_api_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_device_proto_rawDesc), len(file_holdfast_v1_api_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ const (
 	ClusterServiceName = "holdfast.v1.ClusterService"
 	// LocalServiceName is the fully-qualified name of the LocalService service.
 	LocalServiceName = "holdfast.v1.LocalService"
+	// BlockServiceName is the fully-qualified name of the BlockService service.
+	BlockServiceName = "holdfast.v1.BlockService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -53,6 +55,9 @@ const (
 	ClusterServiceWatchAuditProcedure = "/holdfast.v1.ClusterService/WatchAudit"
 	// LocalServiceRecoverProcedure is the fully-qualified name of the LocalService's Recover RPC.
 	LocalServiceRecoverProcedure = "/holdfast.v1.LocalService/Recover"
+	// BlockServiceShareBlocksProcedure is the fully-qualified name of the BlockService's ShareBlocks
+	// RPC.
+	BlockServiceShareBlocksProcedure = "/holdfast.v1.BlockService/ShareBlocks"
 )
 
 // ClusterServiceClient is a client for the holdfast.v1.ClusterService service.
@@ -321,4 +326,78 @@ type UnimplementedLocalServiceHandler struct{}
 
 func (UnimplementedLocalServiceHandler) Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.LocalService.Recover is not implemented"))
+}
+
+// BlockServiceClient is a client for the holdfast.v1.BlockService service.
+type BlockServiceClient interface {
+	ShareBlocks(context.Context, *v1.PendingBlocks) (*v1.ShareBlocksResponse, error)
+}
+
+// NewBlockServiceClient constructs a client for the holdfast.v1.BlockService service. By default,
+// it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and
+// sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC()
+// or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewBlockServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) BlockServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	blockServiceMethods := v1.File_holdfast_v1_api_cluster_proto.Services().ByName("BlockService").Methods()
+	return &blockServiceClient{
+		shareBlocks: connect.NewClient[v1.PendingBlocks, v1.ShareBlocksResponse](
+			httpClient,
+			baseURL+BlockServiceShareBlocksProcedure,
+			connect.WithSchema(blockServiceMethods.ByName("ShareBlocks")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// blockServiceClient implements BlockServiceClient.
+type blockServiceClient struct {
+	shareBlocks *connect.Client[v1.PendingBlocks, v1.ShareBlocksResponse]
+}
+
+// ShareBlocks calls holdfast.v1.BlockService.ShareBlocks.
+func (c *blockServiceClient) ShareBlocks(ctx context.Context, req *v1.PendingBlocks) (*v1.ShareBlocksResponse, error) {
+	response, err := c.shareBlocks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BlockServiceHandler is an implementation of the holdfast.v1.BlockService service.
+type BlockServiceHandler interface {
+	ShareBlocks(context.Context, *v1.PendingBlocks) (*v1.ShareBlocksResponse, error)
+}
+
+// NewBlockServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewBlockServiceHandler(svc BlockServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	blockServiceMethods := v1.File_holdfast_v1_api_cluster_proto.Services().ByName("BlockService").Methods()
+	blockServiceShareBlocksHandler := connect.NewUnaryHandlerSimple(
+		BlockServiceShareBlocksProcedure,
+		svc.ShareBlocks,
+		connect.WithSchema(blockServiceMethods.ByName("ShareBlocks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/holdfast.v1.BlockService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case BlockServiceShareBlocksProcedure:
+			blockServiceShareBlocksHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedBlockServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedBlockServiceHandler struct{}
+
+func (UnimplementedBlockServiceHandler) ShareBlocks(context.Context, *v1.PendingBlocks) (*v1.ShareBlocksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.BlockService.ShareBlocks is not implemented"))
 }

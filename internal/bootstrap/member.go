@@ -1,0 +1,93 @@
+package bootstrap
+
+import (
+	"crypto/ed25519"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// firstSigningKeyID is the ID of a controller's signing key until it rotates.
+const firstSigningKeyID = 1
+
+// Member describes one controller.
+type Member struct {
+	Name   string
+	Region string
+	// Address is the HOST:PORT that peers, routers and clients connect to.
+	Address string
+	// ListenAddress defaults to Address if that is on loopback, and otherwise to
+	// its port on all interfaces.
+	ListenAddress string
+	// MetricsAddress is empty for no metrics listener.
+	MetricsAddress string
+}
+
+// ControllerFiles locates one controller's files. Directory holds all of them,
+// and can be moved to the controller's host as a whole.
+type ControllerFiles struct {
+	Directory       string
+	ConfigFile      string
+	CredentialsFile string
+	DataDirectory   string
+}
+
+func issueMember(root *pki.Root, id uint32, member Member, now time.Time) (*pki.Credentials, *apiv1.Controller, error) {
+	host, _, err := net.SplitHostPort(member.Address)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "controller %q has address %q, expected a reachable HOST:PORT", member.Name, member.Address)
+	}
+	if !filepath.IsLocal(member.Name) || filepath.Base(member.Name) != member.Name {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "controller name %q is not a valid directory name", member.Name)
+	}
+	credentials, err := root.IssueController(id, member.Name, []string{host}, now)
+	if err != nil {
+		return nil, nil, err
+	}
+	signingKey := credentials.SigningKey(firstSigningKeyID).Public().(ed25519.PublicKey)
+	return credentials, &apiv1.Controller{
+		Id: id, Name: member.Name, Region: member.Region, Address: member.Address,
+		NodeKey: credentials.PublicKey(), ExchangeKey: credentials.ExchangeKey().PublicKey().Bytes(), IssuerKey: credentials.Issuer.PublicKey(),
+		SigningKeys: []*apiv1.SigningKey{{Id: firstSigningKeyID, PublicKey: signingKey}},
+	}, nil
+}
+
+// Config returns the member's config file, with relative paths.
+func (m Member) Config() nodeconfig.Controller {
+	node := nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data", ListenAddress: m.ListenAddress, MetricsAddress: m.MetricsAddress}
+	if node.ListenAddress == "" {
+		node.ListenAddress = m.Address
+		if host, port, _ := net.SplitHostPort(m.Address); !net.ParseIP(host).IsLoopback() {
+			node.ListenAddress = ":" + port
+		}
+	}
+	if node.ListenAddress != m.Address {
+		node.AdvertiseAddress = m.Address
+	}
+	return nodeconfig.Controller{Node: node}
+}
+
+// saveMember creates outputDirectory/NAME, which must not exist.
+func saveMember(outputDirectory string, member Member, credentials *pki.Credentials) (ControllerFiles, error) {
+	directory, config := filepath.Join(outputDirectory, member.Name), member.Config()
+	files := ControllerFiles{
+		Directory: directory, ConfigFile: filepath.Join(directory, "controller.yaml"),
+		CredentialsFile: filepath.Join(directory, config.CredentialsFile), DataDirectory: filepath.Join(directory, config.DataDirectory),
+	}
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return files, err
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return files, err
+	}
+	if err := credentials.Save(files.CredentialsFile); err != nil {
+		return files, err
+	}
+	return files, config.Save(files.ConfigFile)
+}

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const backupChunkSize = 1 << 20
+
+// TransferLeader implements ClusterService.
+func (s *Server) TransferLeader(ctx context.Context, request *apiv1.TransferLeaderRequest) (*apiv1.TransferLeaderResponse, error) {
+	if _, err := s.authorizeWrite(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.Node.TransferLeader(ctx, request.Target); err != nil {
+		return nil, err
+	}
+	return &apiv1.TransferLeaderResponse{Leader: request.Target}, nil
+}
+
+// RotateSigningKey implements ClusterService. The previous key stays valid for
+// verification until the next rotation, so that no session ends.
+func (s *Server) RotateSigningKey(ctx context.Context, request *apiv1.RotateSigningKeyRequest) (*apiv1.RotateSigningKeyResponse, error) {
+	admin, err := s.authorizeWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	credentials := s.ReadCredentials()
+	if request.Controller != credentials.Name {
+		return nil, apierror.New(apierror.InvalidArgument, "the request is for controller %.256q but reached %q", request.Controller, credentials.Name)
+	}
+	if _, err := s.Node.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	var keys []*apiv1.SigningKey
+	keyID := token.KeyID{Controller: ids.Controller(credentials.ID), Key: 1}
+	if committed := s.Store.Current().Controller(keyID.Controller).GetSigningKeys(); len(committed) > 0 {
+		previous := slices.MaxFunc(committed, func(a, b *apiv1.SigningKey) int { return cmp.Compare(a.Id, b.Id) })
+		keyID.Key = previous.Id + 1
+		if !request.RevokePrevious {
+			keys = append(keys, previous)
+		}
+	}
+	keys = append(keys, &apiv1.SigningKey{Id: keyID.Key, PublicKey: credentials.SigningKey(keyID.Key).Public().(ed25519.PublicKey)})
+	update := &apiv1.Update{Body: &apiv1.Update_SetSigningKeys{SetSigningKeys: &apiv1.SetSigningKeys{Controller: credentials.Name, Keys: keys}}}
+	applied, err := s.commitAsAdmin(ctx, admin, "", &apiv1.Transaction{Updates: []*apiv1.Update{update}})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.RotateSigningKeyResponse{Index: applied.Index, KeyId: keyID.String()}, nil
+}
+
+type chunkWriter struct {
+	stream *connect.ServerStream[apiv1.BackupChunk]
+}
+
+func (w chunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, backupChunkSize) {
+		if err := w.stream.Send(&apiv1.BackupChunk{Data: chunk}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// Backup implements ClusterService.
+func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, stream *connect.ServerStream[apiv1.BackupChunk]) error {
+	if _, err := s.authorizeDiagnosis(ctx, request.MinIndex); err != nil {
+		return encodeError(err)
+	}
+	output := bufio.NewWriterSize(chunkWriter{stream}, backupChunkSize)
+	info, err := s.Node.Backup(ctx, output)
+	if err == nil {
+		err = output.Flush()
+	}
+	admin, _ := readPeer(ctx)
+	s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeBackup, Actor: admin.Name, Index: info.Index}, err)
+	return encodeError(err)
+}
+
+// WatchAudit implements ClusterService.
+func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, stream *connect.ServerStream[apiv1.AuditEvent]) error {
+	if _, err := s.authorizeAdmin(ctx, lease.ClusterStatus); err != nil {
+		return encodeError(err)
+	}
+	subscription, err := s.Audit.Subscribe()
+	if err != nil {
+		return encodeError(err)
+	}
+	defer subscription.Close()
+	for event := subscription.Receive(ctx); event != nil; event = subscription.Receive(ctx) {
+		// A revoked admin's stream ends before its next event.
+		if _, err := s.authenticateAdmin(ctx); err != nil {
+			return encodeError(err)
+		}
+		if err := stream.Send(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Recover implements LocalService.
+func (s *Server) Recover(ctx context.Context, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
+	report, err := s.Node.Recover(ctx, request.Survivors, request.DryRun)
+	s.Audit.Record(&apiv1.AuditEvent{
+		Type: audit.TypeRecovery, Target: strings.Join(request.Survivors, ","), Index: report.Index, Detail: fmt.Sprintf("dry_run=%t", request.DryRun),
+	}, err)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.RecoverResponse{
+		ClusterEpoch: report.Epoch, Index: report.Index, AdoptedFrom: report.Source, LastAdoptedIndex: report.AdoptedIndex,
+		UncommittedWriteCount: uint32(report.UncommittedWriteCount), LastWriteIndex: report.LastWrite.Index,
+		Removed: report.Excluded, ReachableRemoved: report.ReachableExcluded,
+	}
+	if report.LastWrite.Index != 0 {
+		_, response.LastWriteRequestId, _ = strings.Cut(report.LastWrite.RequestID, "/")
+		response.LastWriteTimeMs = report.LastWrite.Time.UnixMilli()
+	}
+	return response, nil
+}

@@ -1,0 +1,173 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxDirectoryRouters bounds the routers that a Directory lists unasked.
+	maxDirectoryRouters = 16
+	maxNamedRouters     = 64
+)
+
+// decideWithCatchUp runs decide. A controller behind minIndex may grant, but
+// repeats a denial at minIndex or answers STALE_REPLICA.
+func decideWithCatchUp[Response any](ctx context.Context, s *Server, minIndex uint64, decide func(pki.Peer) (*Response, error)) (*Response, error) {
+	peer, err := readPeer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isBehind := s.Store.Current().Index() < minIndex
+	response, err := decide(peer)
+	if !isBehind || !isDenial(err) {
+		return response, err
+	}
+	if _, err := s.Gateway.WaitForIndex(ctx, minIndex); err != nil {
+		return nil, err
+	}
+	return decide(peer)
+}
+
+// Login implements DeviceService.
+func (s *Server) Login(ctx context.Context, request *apiv1.LoginRequest) (*apiv1.LoginResponse, error) {
+	reply, err := decideWithCatchUp(ctx, s, request.MinIndex, func(peer pki.Peer) (*wirev1.LoginReply, error) {
+		return s.Gateway.Login(ctx, peer, request.IdToken)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.LoginResponse{Token: reply.Token, LifetimeMs: reply.LifetimeMs, Index: reply.Index, RenewCertificate: reply.RenewCertificate}, nil
+}
+
+// ListServices implements DeviceService.
+func (s *Server) ListServices(ctx context.Context, request *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
+	if err := s.prepareRead(ctx, request.MinIndex, request.Linearizable); err != nil {
+		return nil, err
+	}
+	peer, _ := readPeer(ctx)
+	reply, err := s.Gateway.Lookup(ctx, peer, request.MinIndex, nil)
+	if err != nil {
+		return nil, err
+	}
+	current := s.readState()
+	identity, _ := current.snapshot.Identity(ids.Identity(peer.ID))
+	if err := current.snapshot.CheckStaffLogin(&identity, request.IdToken, current.status.ClusterTime); err != nil {
+		return nil, s.recordDenial(ctx, err)
+	}
+	view := &wirev1.ServiceView{}
+	if err := view.UnmarshalVT(reply.View); err != nil {
+		return nil, err
+	}
+	response := &apiv1.ListServicesResponse{Index: reply.Index, Services: make([]*apiv1.DialableService, len(view.Services))}
+	for index, entry := range view.Services {
+		response.Services[index] = &apiv1.DialableService{Name: entry.Name, Attributes: entry.Attributes}
+	}
+	return response, nil
+}
+
+// GetDirectory implements DeviceService. A host needs it to bind, so it follows that rule.
+func (s *Server) GetDirectory(ctx context.Context, request *apiv1.GetDirectoryRequest) (*apiv1.Directory, error) {
+	return decideWithCatchUp(ctx, s, request.MinIndex, func(peer pki.Peer) (*apiv1.Directory, error) {
+		current := s.readState()
+		if err := current.checkLease(lease.Bind); err != nil {
+			return nil, err
+		}
+		if peer.Role != pki.RoleRouter {
+			if _, err := s.Gateway.Authenticate(peer); err != nil {
+				return nil, err
+			}
+		} else if !bytes.Equal(current.snapshot.Router(ids.Router(peer.ID)).GetPublicKey(), peer.PublicKey) {
+			return nil, apierror.New(apierror.Unauthenticated, "the key is not the enrolled key of router %q", peer.Name)
+		}
+		if len(request.RouterIds) > maxNamedRouters {
+			return nil, apierror.New(apierror.InvalidArgument, "router_ids has %d entries, expected at most %d", len(request.RouterIds), maxNamedRouters)
+		}
+		directory := s.buildDirectory(current.snapshot, peer.Role, peer.ID, request.Routers)
+		directory.RouterNames = map[uint32]string{}
+		for _, id := range request.RouterIds {
+			directory.RouterNames[id] = nameRouter(current.snapshot, ids.Router(id))
+		}
+		return directory, nil
+	})
+}
+
+// RenewCertificate implements DeviceService.
+func (s *Server) RenewCertificate(ctx context.Context, request *apiv1.RenewCertificateRequest) (*apiv1.RenewCertificateResponse, error) {
+	return decideWithCatchUp(ctx, s, request.MinIndex, func(peer pki.Peer) (*apiv1.RenewCertificateResponse, error) {
+		reply, err := s.Gateway.Renew(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		return &apiv1.RenewCertificateResponse{Chain: reply.Chain, Directory: s.buildDirectory(s.Store.Current(), peer.Role, peer.ID, nil)}, nil
+	})
+}
+
+func listControllerAddresses(snapshot *store.Snapshot) []string {
+	var addresses []string
+	for controller := range snapshot.Controllers() {
+		addresses = append(addresses, controller.Address)
+	}
+	return addresses
+}
+
+func (s *Server) buildDirectory(snapshot *store.Snapshot, role pki.Role, id uint32, requestedRouters []string) *apiv1.Directory {
+	directory := &apiv1.Directory{
+		Index: snapshot.Index(), Controllers: listControllerAddresses(snapshot),
+		Roots: snapshot.Settings().GetRoots(), RevokedIssuers: snapshot.Settings().GetRevokedIssuers(),
+	}
+	if role == pki.RoleIdentity {
+		directory.Routers = s.selectRouters(snapshot, ids.Identity(id), requestedRouters)
+	}
+	return directory
+}
+
+// selectRouters prefers routers that are online, not draining and not transit.
+// Ties break by a hash of both IDs, which spreads identities evenly and is stable.
+func (s *Server) selectRouters(snapshot *store.Snapshot, identity ids.Identity, requested []string) []*apiv1.RouterAddress {
+	type candidate struct {
+		name, address string
+		penalty       int
+		hash          uint64
+	}
+	var candidates []candidate
+	for _, presence := range s.Gateway.ListRouters() {
+		router := snapshot.Router(presence.ID)
+		if presence.Address == "" || !snapshot.CanUseRouter(identity, presence.ID) {
+			continue
+		}
+		entry := candidate{name: router.GetName(), address: presence.Address, hash: wire.HashCircuit(uint64(identity), uint64(presence.ID))}
+		switch {
+		case !presence.Alive:
+			entry.penalty = 3
+		case router.GetDraining():
+			entry.penalty = 2
+		case router.GetTransit():
+			entry.penalty = 1
+		}
+		candidates = append(candidates, entry)
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(a.penalty-b.penalty, cmp.Compare(a.hash, b.hash)) })
+	isRequested := make(map[string]bool, len(requested))
+	for _, name := range requested {
+		isRequested[name] = true
+	}
+	var selected []*apiv1.RouterAddress
+	for index, entry := range candidates {
+		if index < maxDirectoryRouters || isRequested[entry.name] {
+			selected = append(selected, &apiv1.RouterAddress{Name: entry.name, Address: entry.address})
+		}
+	}
+	return selected
+}

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	defaultEnrollmentTTL = 24 * time.Hour
+	maxEnrollmentTTL     = 366 * 24 * time.Hour
+)
+
+func hashSecret(secret []byte) ([]byte, error) {
+	if len(secret) != apicodec.SecretSize {
+		return nil, apierror.New(apierror.InvalidArgument, "secret has %d bytes, expected %d", len(secret), apicodec.SecretSize)
+	}
+	hash := sha256.Sum256(secret)
+	return hash[:], nil
+}
+
+// CreateEnrollment implements ConfigService.
+func (s *Server) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnrollmentRequest) (*apiv1.CreateEnrollmentResponse, error) {
+	admin, err := s.authorizeWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Names resolve against current state, and a renewed lease implies cluster time.
+	if _, err := s.Node.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	current := s.readState()
+	grant, err := newGrant(current.snapshot)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.CreateEnrollmentResponse{Index: current.snapshot.Index()}
+	if grant.OidcProvider = request.GetOidcProvider(); grant.OidcProvider == "" {
+		if grant.Secret = request.Secret; len(grant.Secret) == 0 {
+			grant.Secret = make([]byte, apicodec.SecretSize)
+			rand.Read(grant.Secret)
+		}
+		if response, err = s.commitSecret(ctx, admin, current, request, grant.Secret); err != nil {
+			return nil, err
+		}
+	} else if current.snapshot.OIDCProvider(grant.OidcProvider) == nil {
+		return nil, newNotFound(apiv1.Kind_KIND_OIDC_PROVIDER, grant.OidcProvider)
+	}
+	response.Token, err = apicodec.EncodeGrant(grant)
+	return response, err
+}
+
+func newGrant(snapshot *store.Snapshot) (*apiv1.EnrollmentGrant, error) {
+	grant := &apiv1.EnrollmentGrant{Controllers: listControllerAddresses(snapshot)}
+	for _, root := range snapshot.Settings().GetRoots() {
+		fingerprint, err := pki.FingerprintRoot(root)
+		if err != nil {
+			return nil, err
+		}
+		grant.RootFingerprints = append(grant.RootFingerprints, fingerprint[:])
+	}
+	return grant, nil
+}
+
+func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current state, request *apiv1.CreateEnrollmentRequest, secret []byte) (*apiv1.CreateEnrollmentResponse, error) {
+	secretHash, err := hashSecret(secret)
+	if err != nil {
+		return nil, err
+	}
+	if limit := uint64(maxEnrollmentTTL.Milliseconds()); request.TtlMs > limit {
+		return nil, apierror.New(apierror.InvalidArgument, "ttl_ms=%d exceeds the limit of %d", request.TtlMs, limit)
+	}
+	if current.status.ClusterTime.IsZero() {
+		return nil, apierror.New(apierror.NotReady, "the controller does not know cluster time yet")
+	}
+	expiryMs := current.status.ClusterTime.UnixMilli() + cmp.Or(int64(request.TtlMs), defaultEnrollmentTTL.Milliseconds())
+	var transaction *apiv1.Transaction
+	if key := request.GetKey(); key != nil {
+		key.SecretHash, key.ExpiryMs = secretHash, expiryMs
+		transaction = store.Put(key)
+	} else {
+		target, err := resolveTarget(current.snapshot, request)
+		if err != nil {
+			return nil, err
+		}
+		transaction = store.Put(&apiv1.EnrollmentToken{SecretHash: secretHash, TargetKind: target.Kind, Target: target.Name, ExpiryMs: expiryMs})
+	}
+	applied, err := s.commitAsAdmin(ctx, admin, fmt.Sprintf("enrollment-%x", secretHash), transaction)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.CreateEnrollmentResponse{Index: applied.Index, RegionDurable: applied.RegionDurable, ExpiryMs: expiryMs}, nil
+}
+
+func resolveTarget(snapshot *store.Snapshot, request *apiv1.CreateEnrollmentRequest) (*apiv1.Reference, error) {
+	if reference := request.GetReference(); reference != nil {
+		return reference, nil
+	}
+	name := request.GetName()
+	if name == "" {
+		return nil, apierror.New(apierror.InvalidArgument, "one of name, reference, key and oidc_provider is required")
+	}
+	for _, kind := range []apiv1.Kind{apiv1.Kind_KIND_IDENTITY, apiv1.Kind_KIND_ROUTER} {
+		if snapshot.Get(kind, name) != nil {
+			return &apiv1.Reference{Kind: kind, Name: name}, nil
+		}
+	}
+	return nil, apierror.New(apierror.NotFound, "no identity or router is named %.256q", name)
+}
+
+// Enroll implements DeviceService.
+func (s *Server) Enroll(ctx context.Context, request *apiv1.EnrollRequest) (*apiv1.EnrollResponse, error) {
+	applied, err := s.commitEnrollment(ctx, request)
+	enrolled := applied.GetResult().GetEnrolled()
+	s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeEnrollment, Actor: enrolled.GetName(), Index: applied.GetIndex()}, err)
+	if err != nil {
+		return nil, err
+	}
+	subject := pki.Subject{Role: pki.RoleIdentity, ID: applied.Result.EnrolledId, Name: enrolled.GetName(), PublicKey: request.PublicKey}
+	if enrolled.GetKind() == apiv1.Kind_KIND_ROUTER {
+		subject.Role = pki.RoleRouter
+	}
+	current := s.readState()
+	if current.status.ClusterTime.IsZero() {
+		return nil, apierror.New(apierror.OutcomeUnknown, "the key is enrolled, but the controller has no cluster time for its certificate: repeat the request")
+	}
+	chain, err := s.ReadCredentials().Issuer.Issue(subject, current.status.ClusterTime)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(current.snapshot, subject.Role, subject.ID, nil)}, nil
+}
+
+// commitEnrollment evaluates the request before proposing it, so that an
+// anonymous caller without a valid token adds nothing to the log.
+func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequest) (*apiv1.ApplyResponse, error) {
+	if _, err := s.Node.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	current := s.readState()
+	update, err := buildEnrollmentUpdate(current, request)
+	if err != nil {
+		return nil, replaceIndex(err, 0)
+	}
+	transaction := &apiv1.Transaction{Updates: []*apiv1.Update{update}, TimeMs: current.status.ClusterTime.UnixMilli()}
+	if _, err := current.snapshot.DryRun(transaction); err != nil {
+		return nil, replaceIndex(err, 0)
+	}
+	return s.Commit(ctx, transaction)
+}
+
+func buildEnrollmentUpdate(current state, request *apiv1.EnrollRequest) (*apiv1.Update, error) {
+	if request.IdToken != "" {
+		return current.snapshot.BuildStaffEnrollment(request.IdToken, request.Name, request.PublicKey, current.status.ClusterTime)
+	}
+	secretHash, err := hashSecret(request.Secret)
+	enroll := &apiv1.Enroll{SecretHash: secretHash, PublicKey: request.PublicKey, ExchangeKey: request.ExchangeKey, Name: request.Name}
+	return &apiv1.Update{Body: &apiv1.Update_Enroll{Enroll: enroll}}, err
+}

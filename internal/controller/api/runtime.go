@@ -1,0 +1,150 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// selectItems sorts items by name and applies the request's name and limit.
+func selectItems[Item any](items []Item, request *apiv1.ListRuntimeRequest, readName func(Item) string) (selected []Item, truncated bool) {
+	if request.Name != "" {
+		items = slices.DeleteFunc(items, func(item Item) bool { return readName(item) != request.Name })
+	}
+	slices.SortFunc(items, func(a, b Item) int { return strings.Compare(readName(a), readName(b)) })
+	if limit := int(request.Limit); limit > 0 && len(items) > limit {
+		return items[:limit], true
+	}
+	return items, false
+}
+
+func (s *Server) indexRouterPresence() map[ids.Router]routing.RouterStatus {
+	routers := s.Gateway.ListRouters()
+	presence := make(map[ids.Router]routing.RouterStatus, len(routers))
+	for _, router := range routers {
+		presence[router.ID] = router
+	}
+	return presence
+}
+
+// ListRouters implements RuntimeService.
+func (s *Server) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListRoutersResponse, error) {
+	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	response, presence := &apiv1.ListRoutersResponse{Index: snapshot.Index()}, s.indexRouterPresence()
+	for router := range snapshot.Routers() {
+		status := presence[ids.Router(router.Id)]
+		response.Routers = append(response.Routers, &apiv1.RouterStatus{
+			Router: router, Online: status.Alive, Connected: status.Connected, Address: status.Address,
+			CircuitCount: uint32(status.CircuitCount), DeviceCount: uint32(status.DeviceCount),
+		})
+	}
+	response.Routers, response.Truncated = selectItems(response.Routers, request, func(status *apiv1.RouterStatus) string { return status.Router.Name })
+	return response, nil
+}
+
+// ListTerminators implements RuntimeService.
+func (s *Server) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
+	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.ListTerminatorsResponse{Index: snapshot.Index()}
+	response.Terminators, response.Truncated = selectItems(s.listTerminators(snapshot), request, (*apiv1.TerminatorStatus).GetName)
+	return response, nil
+}
+
+// listTerminators joins the committed terminators with their presence.
+func (s *Server) listTerminators(snapshot *store.Snapshot) []*apiv1.TerminatorStatus {
+	type key struct {
+		service  ids.Service
+		host     ids.Identity
+		router   ids.Router
+		instance string
+	}
+	var terminators []*apiv1.TerminatorStatus
+	byKey := map[key]*apiv1.TerminatorStatus{}
+	addTerminator := func(k key) *apiv1.TerminatorStatus {
+		settings := snapshot.HostSettings(k.service, k.host)
+		byKey[k] = &apiv1.TerminatorStatus{
+			Name: store.TerminatorRecordName(k.service, k.host, k.router, k.instance), Instance: k.instance,
+			Service: nameService(snapshot, k.service), Host: nameIdentity(snapshot, k.host), Router: nameRouter(snapshot, k.router),
+			Cost: settings.GetCost(), Precedence: settings.GetPrecedence(), Disabled: settings.GetDisabled(),
+		}
+		terminators = append(terminators, byKey[k])
+		return byKey[k]
+	}
+	for hosted := range snapshot.Terminators() {
+		status := addTerminator(key{ids.Service(hosted.ServiceId), 0, ids.Router(hosted.RouterId), hosted.Name})
+		status.Name, status.Target = hosted.Name, hosted.Target
+		status.Cost, status.Precedence, status.Disabled = hosted.Cost, hosted.Precedence, hosted.Disabled
+	}
+	for record := range snapshot.TerminatorRecords() {
+		addTerminator(key{ids.Service(record.ServiceId), ids.Identity(record.HostId), ids.Router(record.RouterId), record.Instance})
+	}
+	for _, presence := range s.Gateway.ListTerminators() {
+		k := key{presence.Service, presence.Host, presence.Router, presence.Instance}
+		if byKey[k] == nil && presence.Allowed && presence.Host != 0 {
+			addTerminator(k).Provisional = true
+		}
+		if status := byKey[k]; status != nil {
+			status.Online = status.Online || presence.Online && presence.Allowed
+		}
+	}
+	return terminators
+}
+
+// ListLinks implements RuntimeService.
+func (s *Server) ListLinks(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListLinksResponse, error) {
+	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.ListLinksResponse{Index: snapshot.Index()}
+	for _, link := range s.Gateway.ListLinks() {
+		first, second := nameRouter(snapshot, link.From), nameRouter(snapshot, link.To)
+		from, to := min(first, second), max(first, second)
+		response.Links = append(response.Links, &apiv1.LinkStatus{
+			Name: from + "/" + to, From: from, To: to, Up: link.Up, RoundTripUs: uint32(link.RoundTrip.Microseconds()),
+		})
+	}
+	response.Links, response.Truncated = selectItems(response.Links, request, (*apiv1.LinkStatus).GetName)
+	return response, nil
+}
+
+// ListCircuits implements RuntimeService. Takeover continues at any lease age,
+// and so does this view of it. A limit selects arbitrary circuits.
+func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
+	if request.Linearizable {
+		if err := s.prepareRead(ctx, request.MinIndex, true); err != nil {
+			return nil, err
+		}
+	}
+	current, err := s.authorizeDiagnosis(ctx, request.MinIndex)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, owner := current.snapshot, s.ReadCredentials().Name
+	response := &apiv1.ListCircuitsResponse{Index: snapshot.Index()}
+	for circuit := range s.Gateway.Circuits() {
+		id := circuit.ID.String()
+		if request.Name != "" && id != request.Name {
+			continue
+		}
+		if response.Truncated = request.Limit > 0 && len(response.Circuits) == int(request.Limit); response.Truncated {
+			break
+		}
+		response.Circuits = append(response.Circuits, &apiv1.CircuitStatus{
+			Id: id, Service: nameService(snapshot, circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
+			Path: nameRouters(snapshot, circuit.Path), Identity: nameIdentity(snapshot, circuit.Identity), Host: nameIdentity(snapshot, circuit.Host),
+		})
+	}
+	return response, nil
+}

@@ -1,0 +1,156 @@
+// Package api implements the controller's HTTPS API.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/block"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
+)
+
+// Request size limits, in bytes. Callers of the two larger ones are
+// authenticated before their body is read.
+const (
+	maxRequestSize      = 64 << 10
+	maxShareRequestSize = 4 << 20
+	maxApplyRequestSize = 64 << 20
+)
+
+// minCompressedSize keeps compression off the path of small replies.
+const minCompressedSize = 256 << 10
+
+// Server holds the dependencies of the handlers. All are required.
+type Server struct {
+	// ReadCredentials returns the controller's current credentials.
+	ReadCredentials func() *pki.Credentials
+	Store           *store.Store
+	Node            *consensus.Node
+	Gateway         *gateway.Gateway
+	Blocks          *block.Manager
+	Audit           *audit.Log
+	// ObserveRequest is called after each unary request.
+	ObserveRequest func(procedure string, err error, duration time.Duration)
+}
+
+// NewHandler returns the routes of the TLS listener. Each request's context
+// must derive from WithConnection.
+func (s *Server) NewHandler() *http.ServeMux {
+	mux := http.NewServeMux()
+	options := s.buildOptions(maxRequestSize)
+	mux.Handle(apiv1connect.NewConfigServiceHandler(s, options))
+	mux.Handle(apiv1connect.NewRuntimeServiceHandler(s, options))
+	mux.Handle(apiv1connect.NewDeviceServiceHandler(s, options))
+	mux.Handle(apiv1connect.NewClusterServiceHandler(s, options))
+
+	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
+	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, authorizeBeforeBody(applyHandler, func(ctx context.Context) error {
+		_, err := s.authorizeWrite(ctx)
+		return err
+	}))
+	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
+	mux.Handle(sharePath, authorizeBeforeBody(shareHandler, s.authorizeController))
+
+	mux.HandleFunc("GET /healthz", s.serveHealth)
+	mux.HandleFunc("GET /.well-known/jwks.json", s.serveJWKS)
+	return mux
+}
+
+// NewLocalHandler returns the routes of the Unix socket.
+func (s *Server) NewLocalHandler() http.Handler {
+	_, handler := apiv1connect.NewLocalServiceHandler(s, s.buildOptions(maxRequestSize))
+	return handler
+}
+
+func (s *Server) buildOptions(maxSize int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxSize),
+		connect.WithCompressMinBytes(minCompressedSize),
+		connect.WithCodec(jsonCodec{"json"}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptUnary)),
+	)
+}
+
+func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		start := time.Now()
+		response, err := next(ctx, request)
+		s.ObserveRequest(request.Spec().Procedure, err, time.Since(start))
+		return response, encodeError(err)
+	}
+}
+
+func encodeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return apicodec.EncodeError(err)
+}
+
+func authorizeBeforeBody(next http.Handler, authorize func(context.Context) error) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := authorize(request.Context()); err != nil {
+			_ = errorWriter.Write(writer, request, encodeError(err))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+type peerKey struct{}
+
+// WithConnection returns a context that identifies the client of a completed handshake.
+func WithConnection(ctx context.Context, state tls.ConnectionState) context.Context {
+	if peer, err := pki.ReadPeer(state); err == nil {
+		return context.WithValue(ctx, peerKey{}, peer)
+	}
+	return ctx
+}
+
+func readPeer(ctx context.Context) (pki.Peer, error) {
+	peer, found := ctx.Value(peerKey{}).(pki.Peer)
+	if !found {
+		return peer, apierror.New(apierror.Unauthenticated, "this procedure requires a client certificate")
+	}
+	return peer, nil
+}
+
+// jsonCodec spells fields as the .proto files do, and refuses unknown ones. A
+// misspelled min_index or dry_run must not be ignored.
+type jsonCodec struct{ name string }
+
+var errNotProtobuf = errors.New("value is not a protobuf message")
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (jsonCodec) Marshal(value any) ([]byte, error) {
+	message, ok := value.(proto.Message)
+	if !ok {
+		return nil, errNotProtobuf
+	}
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+}
+
+func (jsonCodec) Unmarshal(content []byte, value any) error {
+	message, ok := value.(proto.Message)
+	if !ok {
+		return errNotProtobuf
+	}
+	return protojson.Unmarshal(content, message)
+}

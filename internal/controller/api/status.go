@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const voterRole consensus.Role = "voter"
+
+// GetStatus implements ClusterService.
+func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
+	if _, err := s.authorizeAdmin(ctx, lease.ClusterStatus); err != nil {
+		return nil, err
+	}
+	return s.BuildStatus(), nil
+}
+
+// BuildStatus returns this controller's view of the cluster.
+func (s *Server) BuildStatus() *apiv1.ClusterStatus {
+	current, raft, credentials := s.readState(), s.Node.Status(), s.ReadCredentials()
+	status := &apiv1.ClusterStatus{
+		ClusterId: credentials.ClusterID, ClusterEpoch: raft.Epoch, Controller: credentials.Name,
+		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.Quorum && raft.FailureTolerance >= 0,
+		Lease: describeLease(current), PendingBlocks: s.Blocks.ListPending(),
+		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1,
+	}
+	if status.Quorum {
+		status.FailureTolerance = uint32(raft.FailureTolerance)
+	}
+	if now := current.status.ClusterTime; !now.IsZero() {
+		status.ClusterTimeMs = now.UnixMilli()
+	}
+	for _, member := range raft.Members {
+		described := &apiv1.MemberStatus{
+			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
+			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
+		}
+		if described.Leader {
+			status.Leader = member.Name
+		}
+		if member.ID == ids.Controller(credentials.ID) {
+			stats := s.Gateway.Stats()
+			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready, status.Index, status.Lease
+			described.RouterCount, described.CircuitCount = uint32(stats.ConnectedRouters), uint64(stats.Circuits)
+		}
+		status.Members = append(status.Members, described)
+	}
+	status.Warnings = listWarnings(status, raft.DiskStalled)
+	return status
+}
+
+func describeLease(current state) *apiv1.Lease {
+	if !current.status.AgeKnown {
+		return &apiv1.Lease{AgeMs: -1}
+	}
+	age, limits := current.status.Age, current.limits()
+	described := &apiv1.Lease{AgeMs: age.Milliseconds()}
+	if current.status.Ready {
+		described.LoginsStopInMs = max(limits.LoginLimit()-age, 0).Milliseconds()
+		described.DialsStopInMs = max(limits.ServeLimit()-age, 0).Milliseconds()
+	}
+	return described
+}
+
+func listWarnings(status *apiv1.ClusterStatus, diskStalled bool) []string {
+	var warnings []string
+	warn := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	switch remaining := time.Duration(status.Lease.LoginsStopInMs) * time.Millisecond; {
+	case status.Quorum:
+	case remaining > 0:
+		warn("no quorum: writes are refused, and logins stop in %s", remaining.Round(time.Second))
+	default:
+		warn("no quorum: writes are refused, and logins have stopped")
+	}
+	if diskStalled {
+		warn("the disk of controller %s is stalled or full", status.Controller)
+	}
+	if count := len(status.PendingBlocks); count > 0 {
+		warn("%d emergency blocks are in force and not yet committed", count)
+	}
+	voterCount, votersByRegion := 0, map[string]int{}
+	for _, member := range status.Members {
+		if member.Voter {
+			voterCount++
+			votersByRegion[member.Region]++
+		}
+	}
+	for region, count := range votersByRegion {
+		if count > voterCount/2 {
+			warn("region %s holds a majority (%d of %d voters): losing it loses quorum", region, count, voterCount)
+		}
+	}
+	return warnings
+}

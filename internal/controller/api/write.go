@@ -1,0 +1,199 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	maxRequestIDLength = 128
+	// maxAuditedTargets bounds the objects that one audit event names.
+	maxAuditedTargets = 10
+)
+
+// scopeRequestID keeps one admin's IDs from colliding with another's, and with Commit's.
+func scopeRequestID(admin store.Identity, requestID string) (string, error) {
+	if requestID == "" || len(requestID) > maxRequestIDLength {
+		return "", apierror.New(apierror.InvalidArgument, "request_id has %d bytes, expected 1 to %d", len(requestID), maxRequestIDLength)
+	}
+	return fmt.Sprintf("%d/%s", admin.ID, requestID), nil
+}
+
+// Commit applies a transaction of the controller itself.
+func (s *Server) Commit(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+	return s.commitRequest(ctx, "controller/"+rand.Text(), transaction)
+}
+
+func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+	command, err := store.EncodeCommand(transaction)
+	if err != nil {
+		return nil, err
+	}
+	written, err := s.Node.Write(ctx, requestID, command)
+	if err != nil {
+		return nil, err
+	}
+	return decodeWrite(written)
+}
+
+func decodeWrite(written consensus.WriteResult) (*apiv1.ApplyResponse, error) {
+	result, err := store.DecodeResult(written.Result)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.ApplyResponse{Index: written.Index, RegionDurable: written.RegionDurable, Result: result}, nil
+}
+
+// commitAsAdmin generates a request ID if requestID is empty.
+func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+	if requestID == "" {
+		requestID = rand.Text()
+	}
+	scopedID, err := scopeRequestID(admin, requestID)
+	if err != nil {
+		return nil, err
+	}
+	transaction.ActorId, transaction.ActorKey = uint32(admin.ID), admin.PublicKey[:]
+	response, err := s.commitRequest(ctx, scopedID, transaction)
+	if s.Audit.HasSubscribers() {
+		result := response.GetResult()
+		s.Audit.Record(&apiv1.AuditEvent{
+			Type: audit.TypeWrite, Actor: admin.Name, Target: describeTargets(transaction), Detail: "request_id=" + requestID,
+			Index: response.GetIndex(), Count: uint64(result.GetCreatedCount() + result.GetUpdatedCount() + result.GetDeletedCount()),
+		}, err)
+	}
+	return response, err
+}
+
+func describeTargets(transaction *apiv1.Transaction) string {
+	var targets []string
+	for _, reference := range transaction.Deletes[:min(len(transaction.Deletes), maxAuditedTargets)] {
+		targets = append(targets, fmt.Sprintf("delete %s %.128s", store.KindName(reference.Kind), reference.Name))
+	}
+	for _, object := range transaction.Puts[:min(len(transaction.Puts), maxAuditedTargets)] {
+		targets = append(targets, fmt.Sprintf("put %s %.128s", store.KindName(store.ObjectKind(object)), store.ObjectName(object)))
+	}
+	for _, update := range transaction.Updates[:min(len(transaction.Updates), maxAuditedTargets)] {
+		targets = append(targets, describeUpdate(update))
+	}
+	if omitted := len(transaction.Deletes) + len(transaction.Puts) + len(transaction.Updates) - len(targets); omitted > 0 {
+		targets = append(targets, fmt.Sprintf("%d more", omitted))
+	}
+	if transaction.Prune {
+		targets = append(targets, "prune")
+	}
+	return strings.Join(targets, ", ")
+}
+
+func describeUpdate(update *apiv1.Update) string {
+	switch body := update.Body.(type) {
+	case *apiv1.Update_SetBlocked:
+		return fmt.Sprintf("set blocked=%t %.128s", body.SetBlocked.GetValue(), body.SetBlocked.GetName())
+	case *apiv1.Update_SetDraining:
+		return fmt.Sprintf("set draining=%t %.128s", body.SetDraining.GetValue(), body.SetDraining.GetName())
+	case *apiv1.Update_SetSigningKeys:
+		return fmt.Sprintf("set signing keys %.128s", body.SetSigningKeys.GetController())
+	default:
+		return "enroll"
+	}
+}
+
+// Apply implements ConfigService.
+func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
+	if request.Transaction == nil {
+		return nil, apierror.New(apierror.InvalidArgument, "transaction is required")
+	}
+	if request.DryRun {
+		return s.evaluateDryRun(ctx, request)
+	}
+	admin, err := s.authorizeWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction)
+}
+
+func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
+	snapshot, err := s.authorizeRead(ctx, request.MinIndex, false)
+	if err != nil {
+		return nil, err
+	}
+	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
+	result, err := snapshot.DryRun(request.Transaction)
+	if err != nil {
+		// The client would take the index of the simulated write for a committed one.
+		return nil, replaceIndex(err, snapshot.Index())
+	}
+	return &apiv1.ApplyResponse{Index: snapshot.Index(), Result: result}, nil
+}
+
+// ResolveRequest implements ConfigService.
+func (s *Server) ResolveRequest(ctx context.Context, request *apiv1.ResolveRequestRequest) (*apiv1.ResolveRequestResponse, error) {
+	admin, err := s.authorizeWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	scopedID, err := scopeRequestID(admin, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	written, applied, err := s.Node.LookupWrite(ctx, scopedID)
+	if failure := apierror.ToProto(err); failure != nil {
+		if !apicodec.IsCommittedOutcome(err) {
+			return nil, err
+		}
+		return &apiv1.ResolveRequestResponse{Index: failure.Index, Error: failure}, nil
+	}
+	return &apiv1.ResolveRequestResponse{Applied: applied, Index: written.Index}, nil
+}
+
+// Block implements ConfigService.
+func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+	admin, err := s.authorizeAdmin(ctx, lease.Block)
+	if err != nil {
+		return nil, err
+	}
+	identity, found := s.Store.Current().IdentityByName(request.Identity)
+	if !found && s.catchUp(ctx) == nil {
+		identity, found = s.Store.Current().IdentityByName(request.Identity)
+	}
+	if !found {
+		return nil, newNotFound(apiv1.Kind_KIND_IDENTITY, request.Identity)
+	}
+	if identity.ID == admin.ID {
+		return nil, apierror.New(apierror.InvalidArgument, "admin %q cannot block itself", admin.Name)
+	}
+	response, err := s.Blocks.Block(ctx, identity)
+	s.Audit.Record(&apiv1.AuditEvent{
+		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
+		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
+	}, err)
+	return response, err
+}
+
+// ShareBlocks implements BlockService.
+func (s *Server) ShareBlocks(_ context.Context, request *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
+	if err := s.readState().checkLease(lease.Block); err != nil {
+		return nil, err
+	}
+	return s.Blocks.Receive(request)
+}
+
+// catchUp makes the state current. It fails at once if quorum is known to be lost.
+func (s *Server) catchUp(ctx context.Context) error {
+	if err := s.readState().checkLease(lease.LinearizableRead); err != nil {
+		return err
+	}
+	_, err := s.Node.ReadIndex(ctx)
+	return err
+}

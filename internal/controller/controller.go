@@ -1,0 +1,254 @@
+// Package controller assembles a controller from consensus, the store, the
+// gateway and the API.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/api"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/block"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// handoverTimeout bounds each of the two steps of Shutdown.
+const handoverTimeout = 2 * time.Second
+
+// Options configures Start. Only Config is required.
+type Options struct {
+	Config nodeconfig.Controller
+	// Credentials is read from Config.CredentialsFile if nil.
+	Credentials *pki.Credentials
+	// Network carries everything but metrics and the local socket.
+	Network wire.Network
+	Clock   clock.Clock
+	FS      vfs.FS
+	Logger  *slog.Logger
+}
+
+// Controller is one running member of a cluster.
+type Controller struct {
+	options Options
+	store   *store.Store
+	node    *consensus.Node
+	// gateway is nil until node has started.
+	gateway atomic.Pointer[gateway.Gateway]
+	audit   *audit.Log
+	api     *api.Server
+
+	credentials atomic.Pointer[pki.Credentials]
+	serverTLS   atomic.Pointer[tls.Config]
+	listener    net.Listener
+	apiServer   *http.Server
+	// metricsAddress is empty if there is no metrics listener.
+	metricsAddress string
+
+	lifetime context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+	// closers run in reverse order.
+	closers   []func()
+	closeOnce sync.Once
+}
+
+// Start returns once the controller listens. It may not be ready yet.
+func Start(options Options) (*Controller, error) {
+	options.Network = cmp.Or[wire.Network](options.Network, wire.TCP{})
+	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.Config.AdvertiseAddress = cmp.Or(options.Config.AdvertiseAddress, options.Config.ListenAddress)
+	if options.Credentials == nil {
+		var err error
+		if options.Credentials, err = pki.LoadCredentials(options.Config.CredentialsFile); err != nil {
+			return nil, err
+		}
+	}
+	if options.Credentials.Issuer == nil {
+		return nil, fmt.Errorf("credentials %q have role %q, expected %q", options.Credentials.Name, options.Credentials.Role, pki.RoleController)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default()).With("controller", options.Credentials.Name)
+	c := &Controller{options: options, store: store.New()}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.credentials.Store(options.Credentials)
+	for _, step := range []func() error{c.startConsensus, c.startAudit, c.startServices, c.startListener, c.startLocalSocket} {
+		if err := step(); err != nil {
+			c.Close()
+			return nil, err
+		}
+	}
+	c.workers.Go(c.runMaintenance)
+	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
+	return c, nil
+}
+
+func (c *Controller) startConsensus() (err error) {
+	c.node, err = consensus.Start(consensus.Options{
+		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
+		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
+		QueryRouterTime: func(ctx context.Context) (time.Time, bool) {
+			if started := c.gateway.Load(); started != nil {
+				return started.QueryClusterTime(ctx)
+			}
+			return time.Time{}, false
+		},
+	})
+	if err == nil {
+		c.closers = append(c.closers, c.node.Close)
+	}
+	return err
+}
+
+func (c *Controller) startAudit() error {
+	c.audit = audit.New(c.options.Credentials.Name, c.node.Lease().Status)
+	if c.options.Config.AuditFile == "" {
+		return nil
+	}
+	file, err := os.OpenFile(c.options.Config.AuditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return fmt.Errorf("open audit_file: %w", err)
+	}
+	subscription, err := c.audit.Subscribe()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	flushed := make(chan struct{})
+	go func() {
+		defer close(flushed)
+		defer file.Close()
+		subscription.WriteLines(c.lifetime, file, c.options.Logger)
+	}()
+	c.closers = append(c.closers, func() {
+		select {
+		case <-flushed:
+		case <-time.After(handoverTimeout):
+		}
+	})
+	return nil
+}
+
+func (c *Controller) startServices() error {
+	routers := gateway.New(gateway.Options{
+		Credentials: c.options.Credentials, Store: c.store, Lease: c.node.Lease(), Witness: witness{c.node},
+		Audit: c.recordGatewayEvent, Logger: c.options.Logger,
+	})
+	c.gateway.Store(routers)
+	c.closers = append(c.closers, routers.Close)
+	c.api = &api.Server{ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers, Audit: c.audit}
+	var err error
+	c.api.Blocks, err = block.Load(block.Options{
+		ID: ids.Controller(c.options.Credentials.ID), Name: c.options.Credentials.Name, FS: c.options.FS, DataDirectory: c.options.Config.DataDirectory,
+		Store: c.store, ReadStatus: c.node.Lease().Status, Enforce: routers.SetBlocks, Commit: c.api.Commit, Share: c.shareBlocks, Logger: c.options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
+	registry := metrics.New(metrics.Sources{Store: c.store, Gateway: routers, Audit: c.audit, ReadStatus: c.api.BuildStatus})
+	c.api.ObserveRequest = registry.ObserveRequest
+	return c.startMetricsListener(registry.NewHandler())
+}
+
+type witness struct{ *consensus.Node }
+
+func (w witness) ObserveRouter(_ ids.Router, counter *wirev1.DiskCounter, epoch *wirev1.ClusterEpoch) {
+	w.ObserveWitness(counter, epoch)
+}
+
+func (c *Controller) recordGatewayEvent(event gateway.AuditEvent) {
+	if !c.audit.HasSubscribers() {
+		return
+	}
+	detail := event.Operation
+	if event.Identity != "" && event.Router != "" {
+		detail += " through " + event.Router
+	}
+	c.audit.Record(&apiv1.AuditEvent{
+		Type: event.Kind, Actor: cmp.Or(event.Identity, event.Router), Target: event.Service, Detail: detail, Index: event.Index, Count: uint64(event.Count),
+	}, event.Err)
+}
+
+// Address returns the address of the TLS listener.
+func (c *Controller) Address() string { return c.listener.Addr().String() }
+
+// MetricsAddress returns the address of the metrics listener, or "".
+func (c *Controller) MetricsAddress() string { return c.metricsAddress }
+
+// Lease returns the controller's present condition.
+func (c *Controller) Lease() lease.Status { return c.node.Lease().Status() }
+
+// Status returns the controller's view of the cluster.
+func (c *Controller) Status() *apiv1.ClusterStatus { return c.api.BuildStatus() }
+
+// Stats returns the counters of the routers' requests.
+func (c *Controller) Stats() gateway.Stats { return c.gateway.Load().Stats() }
+
+// Done is closed when the controller can no longer serve, for example because a
+// forced recovery has excluded it. The process should then exit with Err.
+func (c *Controller) Done() <-chan struct{} { return c.node.Done() }
+
+// Err returns the reason for Done.
+func (c *Controller) Err() error { return c.node.Err() }
+
+// Shutdown hands over leadership and finishes the API requests in flight, then
+// closes the controller. Routers move its circuits to the others.
+func (c *Controller) Shutdown() {
+	if successor := selectSuccessor(c.Status()); successor != "" {
+		ctx, cancel := context.WithTimeout(c.lifetime, handoverTimeout)
+		defer cancel()
+		if err := c.node.TransferLeader(ctx, successor); err != nil {
+			c.options.Logger.Warn("cannot hand over leadership", "successor", successor, "error", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.lifetime, handoverTimeout)
+	defer cancel()
+	_ = c.apiServer.Shutdown(ctx)
+	c.Close()
+}
+
+// selectSuccessor returns the most up-to-date other voter, or "" if this
+// controller does not lead.
+func selectSuccessor(status *apiv1.ClusterStatus) string {
+	candidates := slices.DeleteFunc(status.Members, func(member *apiv1.MemberStatus) bool {
+		return member.Leader || !member.Voter || !member.Reachable || !member.Ready
+	})
+	if status.Leader != status.Controller || len(candidates) == 0 {
+		return ""
+	}
+	return slices.MaxFunc(candidates, func(a, b *apiv1.MemberStatus) int { return cmp.Compare(a.Index, b.Index) }).Name
+}
+
+// Close stops the controller at once. It is idempotent.
+func (c *Controller) Close() {
+	c.closeOnce.Do(func() {
+		c.cancel()
+		for _, closer := range slices.Backward(c.closers) {
+			closer()
+		}
+		c.workers.Wait()
+	})
+}

@@ -1,0 +1,170 @@
+package controller
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/controller/api"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+)
+
+const (
+	// maxAnonymousConnections bounds the HTTP connections with no client certificate.
+	maxAnonymousConnections = 2048
+	maxHeaderSize           = 16 << 10
+	maxStreamsPerConnection = 2048
+	// transferTimeout bounds the reading of one request, and a stall while writing a reply.
+	transferTimeout = 30 * time.Second
+	idleTimeout     = 90 * time.Second
+)
+
+var protocols = []string{wire.ProtocolControl, wire.ProtocolPeer, pki.ProtocolHTTP2, pki.ProtocolHTTP1}
+
+// serveHTTP serves listener until the controller closes.
+func (c *Controller) serveHTTP(listener net.Listener, server *http.Server) {
+	server.ReadHeaderTimeout, server.ReadTimeout, server.IdleTimeout = wire.HandshakeTimeout, transferTimeout, idleTimeout
+	server.MaxHeaderBytes = maxHeaderSize
+	server.ErrorLog = slog.NewLogLogger(c.options.Logger.Handler(), slog.LevelDebug)
+	c.closers = append(c.closers, func() { _ = server.Close() })
+	c.workers.Go(func() { _ = server.Serve(listener) })
+}
+
+// startListener opens the controller's one address and splits it by ALPN.
+func (c *Controller) startListener() (err error) {
+	if err := c.refreshCredentials(); err != nil {
+		return err
+	}
+	if c.listener, err = c.options.Network.Listen(c.options.Config.ListenAddress); err != nil {
+		return fmt.Errorf("listen on %s: %w", c.options.Config.ListenAddress, err)
+	}
+	httpConns := &handoffListener{
+		address: c.listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{}), anonymous: map[net.Conn]struct{}{},
+	}
+	c.apiServer = &http.Server{
+		Handler: c.api.NewHandler(),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: transferTimeout, WriteByteTimeout: transferTimeout,
+		},
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return api.WithConnection(ctx, conn.(*tls.Conn).ConnectionState())
+		},
+		ConnState: httpConns.observeState,
+	}
+	c.serveHTTP(httpConns, c.apiServer)
+	c.closers = append(c.closers, func() { _ = c.listener.Close() })
+	config := &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.serverTLS.Load(), nil },
+	}
+	c.workers.Go(func() {
+		wire.ServeTLS(c.listener, config, func(conn *tls.Conn) {
+			switch conn.ConnectionState().NegotiatedProtocol {
+			case wire.ProtocolControl:
+				c.gateway.Load().ServeConn(conn)
+			case wire.ProtocolPeer:
+				c.node.HandleConn(conn)
+			default:
+				httpConns.handOff(conn)
+			}
+		})
+	})
+	return nil
+}
+
+// startMetricsListener uses the real network, like the local socket.
+func (c *Controller) startMetricsListener(handler http.Handler) error {
+	if c.options.Config.MetricsAddress == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", c.options.Config.MetricsAddress)
+	if err != nil {
+		return fmt.Errorf("listen for metrics: %w", err)
+	}
+	c.metricsAddress = listener.Addr().String()
+	c.serveHTTP(listener, &http.Server{Handler: handler, WriteTimeout: transferTimeout})
+	return nil
+}
+
+func (c *Controller) startLocalSocket() error {
+	// An injected FS may have no real directory to hold a socket.
+	if info, _ := os.Stat(c.options.Config.DataDirectory); info == nil {
+		return nil
+	}
+	listener, err := apicodec.ListenLocalSocket(c.options.Config.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("listen on the local socket: %w", err)
+	}
+	c.serveHTTP(listener, &http.Server{Handler: c.api.NewLocalHandler()})
+	return nil
+}
+
+// handoffListener passes completed handshakes to an http.Server.
+type handoffListener struct {
+	address   net.Addr
+	conns     chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+
+	// mutex is a leaf in every lock order.
+	mutex     sync.Mutex
+	anonymous map[net.Conn]struct{}
+}
+
+func (l *handoffListener) handOff(conn *tls.Conn) {
+	if len(conn.ConnectionState().PeerCertificates) == 0 {
+		l.admitAnonymous(conn)
+	}
+	select {
+	case l.conns <- conn:
+	case <-l.closed:
+		_ = conn.NetConn().Close()
+	}
+}
+
+// admitAnonymous evicts an arbitrary connection at the limit. Refusing the new
+// one would let idle connections lock out enrollments and health checks.
+func (l *handoffListener) admitAnonymous(conn *tls.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for evicted := range l.anonymous {
+		if len(l.anonymous) < maxAnonymousConnections {
+			break
+		}
+		delete(l.anonymous, evicted)
+		_ = evicted.(*tls.Conn).NetConn().Close()
+	}
+	l.anonymous[conn] = struct{}{}
+}
+
+func (l *handoffListener) observeState(conn net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.anonymous, conn)
+	}
+}
+
+func (l *handoffListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *handoffListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *handoffListener) Addr() net.Addr { return l.address }

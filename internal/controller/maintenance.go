@@ -1,0 +1,82 @@
+package controller
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
+)
+
+const (
+	// maintenanceInterval is a mean. Its jitter lets one controller commit a
+	// provisional terminator before the others try.
+	maintenanceInterval = time.Second
+	maxRecordBatchSize  = 5000
+)
+
+func (c *Controller) runMaintenance() {
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-time.After(maintenanceInterval/2 + rand.N(maintenanceInterval)):
+		}
+		if err := c.refreshCredentials(); err != nil {
+			c.options.Logger.Error("cannot refresh the controller's certificate", "error", err)
+		}
+		if lease.Check(lease.Write, c.Lease(), lease.Limits{}) != nil {
+			continue
+		}
+		for _, transaction := range []*apiv1.Transaction{c.buildAddressUpdate(), c.buildRecordBatch()} {
+			if len(transaction.Puts) == 0 {
+				continue
+			}
+			if _, err := c.api.Commit(c.lifetime, transaction); err != nil && c.lifetime.Err() == nil {
+				c.options.Logger.Warn("background write failed and will be repeated", "error", err)
+			}
+		}
+	}
+}
+
+// buildAddressUpdate commits a move to another address. It omits the keys, so
+// that it cannot undo a concurrent rotation, and its ID keeps it from
+// recreating a removed member.
+func (c *Controller) buildAddressUpdate() *apiv1.Transaction {
+	member := c.store.Current().Controller(ids.Controller(c.options.Credentials.ID))
+	if member == nil || member.Address == c.options.Config.AdvertiseAddress {
+		return store.Put()
+	}
+	return store.Put(&apiv1.Controller{Id: member.Id, Name: member.Name, Region: member.Region, Address: c.options.Config.AdvertiseAddress})
+}
+
+func (c *Controller) buildRecordBatch() *apiv1.Transaction {
+	transaction := &apiv1.Transaction{}
+	for _, record := range c.gateway.Load().ListProvisionalRecords(maxRecordBatchSize) {
+		// One host's invalid instance must not fail the batch.
+		if object := store.NewObject(record); store.ValidateObject(object) == nil {
+			transaction.Puts = append(transaction.Puts, object)
+		}
+	}
+	return transaction
+}
+
+// shareBlocks uses a connection of its own, because calls are rare.
+func (c *Controller) shareBlocks(ctx context.Context, peer *apiv1.Controller, blocks *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
+	config := c.credentials.Load().ClientTLS(pki.ProtocolHTTP1, pki.RoleController)
+	transport := &http.Transport{
+		DisableKeepAlives: true,
+		DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
+			return wire.DialTLS(ctx, c.options.Network, peer.Address, config)
+		},
+	}
+	return apiv1connect.NewBlockServiceClient(&http.Client{Transport: transport}, "https://"+peer.Address).ShareBlocks(ctx, blocks)
+}

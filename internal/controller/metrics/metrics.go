@@ -1,0 +1,184 @@
+// Package metrics exposes a controller to Prometheus. Apart from the API's own
+// counters, it reads values at scrape time and so adds nothing to any request.
+package metrics
+
+import (
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// Sources holds what a scrape reads. All are required.
+type Sources struct {
+	Store      *store.Store
+	Gateway    *gateway.Gateway
+	Audit      *audit.Log
+	ReadStatus func() *apiv1.ClusterStatus
+}
+
+// Registry holds one controller's metrics.
+type Registry struct {
+	registry     *prometheus.Registry
+	apiRequests  *prometheus.CounterVec
+	apiDurations *prometheus.HistogramVec
+}
+
+// New returns a registry that reads sources.
+func New(sources Sources) *Registry {
+	r := &Registry{
+		registry: prometheus.NewRegistry(),
+		apiRequests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "holdfast_api_requests_total", Help: "HTTPS API requests by outcome.",
+		}, []string{"procedure", "code"}),
+		apiDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "holdfast_api_request_duration_seconds", Help: "Time to answer an HTTPS API request.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
+		}, []string{"procedure"}),
+	}
+	r.registry.MustRegister(r.apiRequests, r.apiDurations, collector{sources},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return r
+}
+
+// NewHandler serves /metrics.
+func (r *Registry) NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+	return mux
+}
+
+// ObserveRequest counts one API request.
+func (r *Registry) ObserveRequest(procedure string, err error, duration time.Duration) {
+	name := path.Base(procedure)
+	r.apiRequests.WithLabelValues(name, nameCode(apierror.CodeOf(err))).Inc()
+	r.apiDurations.WithLabelValues(name).Observe(duration.Seconds())
+}
+
+func nameCode(code apierror.Code) string {
+	if code == 0 {
+		return "OK"
+	}
+	return code.Error()
+}
+
+// collector is unchecked: it describes each metric when it emits it.
+type collector struct{ sources Sources }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	e := emitter{output}
+	e.emitCluster(c.sources.ReadStatus())
+	e.emitGateway(c.sources.Gateway.Stats())
+	e.emitNetwork(c.sources.Store.Current(), c.sources.Gateway)
+	e.emit("audit_dropped_events_total", "Audit events that a subscriber or the audit file lost.", float64(c.sources.Audit.DropCount()), nil)
+}
+
+type emitter struct{ output chan<- prometheus.Metric }
+
+// emit sends a counter if name ends in _total, and otherwise a gauge.
+func (e emitter) emit(name, help string, value float64, labels prometheus.Labels) {
+	valueType := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		valueType = prometheus.CounterValue
+	}
+	e.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_"+name, help, nil, labels), valueType, value)
+}
+
+func (e emitter) emitFlag(name, help string, flag bool, labels prometheus.Labels) {
+	value := 0.0
+	if flag {
+		value = 1
+	}
+	e.emit(name, help, value, labels)
+}
+
+func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
+	e.emitFlag("quorum", "1 if the controller has recently reached a majority.", status.Quorum, nil)
+	e.emitFlag("leader", "1 if the controller leads.", status.Leader == status.Controller, nil)
+	e.emit("failure_tolerance", "Voters that can still fail before writes stop.", float64(status.FailureTolerance), nil)
+	e.emit("log_index", "Index of the configuration being served.", float64(status.Index), nil)
+	e.emit("raft_term", "Current Raft term.", float64(status.Term), nil)
+	e.emit("cluster_epoch", "Forced recoveries and restores so far.", float64(status.ClusterEpoch), nil)
+	e.emit("pending_blocks", "Emergency blocks that are not yet committed.", float64(len(status.PendingBlocks)), nil)
+	e.emit("logins_remaining_seconds", "Time until logins stop if the lease is not renewed.", float64(status.Lease.LoginsStopInMs)/1000, nil)
+	e.emit("dials_remaining_seconds", "Time until dials stop if the lease is not renewed.", float64(status.Lease.DialsStopInMs)/1000, nil)
+	if status.Lease.AgeMs >= 0 {
+		e.emit("lease_age_seconds", "Time since the controller proved its state current. Absent if unknown.", float64(status.Lease.AgeMs)/1000, nil)
+	}
+	for _, member := range status.Members {
+		e.emitFlag("member_reachable", "1 if the controller hears the member.", member.Reachable, prometheus.Labels{"member": member.Name, "region": member.Region})
+		if member.Name == status.Controller {
+			e.emitFlag("ready", "1 if the controller serves requests.", member.Ready, nil)
+		}
+	}
+}
+
+func (e emitter) emitGateway(stats gateway.Stats) {
+	e.emit("routers_connected", "Routers with a control connection.", float64(stats.ConnectedRouters), nil)
+	e.emit("circuits", "Circuits that the controller owns.", float64(stats.Circuits), nil)
+	e.emit("cached_sessions", "Verified session tokens in the cache.", float64(stats.CachedTokens), nil)
+	e.emit("queued_requests", "Router requests that wait for a worker.", float64(stats.QueuedRequests), nil)
+	e.emit("circuits_delegated_total", "Circuits taken over or reconciled.", float64(stats.DelegatedCircuits), nil)
+	e.emit("circuits_rerouted_total", "Circuits given a new path.", float64(stats.ReroutedCircuits), nil)
+	e.emit("circuits_revoked_total", "Circuits closed by a revocation.", float64(stats.RevokedCircuits), nil)
+	for _, operation := range stats.Operations {
+		for code, count := range operation.Outcomes {
+			e.emit("requests_total", "Logins, lookups, dials and other requests by outcome.", float64(count),
+				prometheus.Labels{"operation": operation.Name, "code": nameCode(code)})
+		}
+		buckets, total := map[float64]uint64{}, uint64(0)
+		for index, count := range operation.Buckets {
+			if total += count; index < len(gateway.LatencyBounds) {
+				buckets[gateway.LatencyBounds[index].Seconds()] = total
+			}
+		}
+		description := prometheus.NewDesc("holdfast_request_duration_seconds", "Time to answer a request.", nil, prometheus.Labels{"operation": operation.Name})
+		e.output <- prometheus.MustNewConstHistogram(description, total, operation.Sum.Seconds(), buckets)
+	}
+}
+
+func (e emitter) emitNetwork(snapshot *store.Snapshot, network *gateway.Gateway) {
+	for number, name := range apiv1.Kind_name {
+		if kind := apiv1.Kind(number); kind != apiv1.Kind_KIND_UNSPECIFIED {
+			label := strings.ToLower(strings.TrimPrefix(name, "KIND_"))
+			e.emit("objects", "Configuration objects by kind.", float64(snapshot.Count(kind)), prometheus.Labels{"kind": label})
+		}
+	}
+	onlineRouters, upLinks := 0, 0
+	for _, router := range network.ListRouters() {
+		if router.Alive {
+			onlineRouters++
+		}
+	}
+	for _, link := range network.ListLinks() {
+		if link.Up {
+			upLinks++
+		}
+	}
+	e.emit("routers_online", "Routers that are connected or have a live link.", float64(onlineRouters), nil)
+	e.emit("links_up", "Links that are up.", float64(upLinks), nil)
+
+	onlineTerminators := map[ids.Service]int{}
+	for _, terminator := range network.ListTerminators() {
+		if terminator.Online && terminator.Allowed {
+			onlineTerminators[terminator.Service]++
+		}
+	}
+	for service := range snapshot.Services() {
+		e.emit("service_terminators_online", "Online terminators of a service.", float64(onlineTerminators[ids.Service(service.Id)]),
+			prometheus.Labels{"service": service.Name})
+	}
+}
