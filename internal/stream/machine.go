@@ -56,6 +56,7 @@ func (m *machine) buildOpen(now clock.Instant) segment {
 // changePath assumes that everything in flight was lost, in both directions.
 func (m *machine) changePath() {
 	m.sender.congestionWindow = min(m.sender.congestionWindow, initialCongestionWindow)
+	m.sender.slowStartThreshold, m.sender.minRoundTrip = windowSize, 0
 	m.sender.rewind()
 	m.receiver.ackDue = true
 }

@@ -9,9 +9,13 @@ import (
 
 const (
 	minCongestionWindow     = 16 << 10
-	initialCongestionWindow = 128 << 10
+	initialCongestionWindow = 64 << 10
 	// congestionIncrement is the additive increase for each round trip.
-	congestionIncrement = 32 << 10
+	congestionIncrement = 8 << 10
+	// maxQueueDelay is the queueing delay beyond which the window shrinks, but not
+	// below minDelayedWindow, because the queue may hold another sender's data.
+	maxQueueDelay    = 100 * time.Millisecond
+	minDelayedWindow = 32 << 10
 	// sendBacklog is how much a writer may queue beyond the congestion window.
 	sendBacklog = 256 << 10
 
@@ -39,6 +43,8 @@ type sender struct {
 	timedOffset uint64
 	timedAt     clock.Instant
 	roundTrip   time.Duration
+	// minRoundTrip is 0 until the present path has been measured.
+	minRoundTrip time.Duration
 	// probeDeadline is 0 if and only if everything is acknowledged.
 	probeDeadline clock.Instant
 
@@ -102,16 +108,27 @@ func (s *sender) advanceAck(now clock.Instant, ack uint64) {
 		s.congestionWindow = int32(min(window+growth, windowSize))
 	}
 	if s.timedOffset != 0 && ack >= s.timedOffset {
-		sample := now.Sub(s.timedAt)
-		if s.roundTrip == 0 {
-			s.roundTrip = sample
-		}
-		s.roundTrip += (sample - s.roundTrip) / 4
+		s.recordRoundTrip(now.Sub(s.timedAt))
 		s.timedOffset = 0
 	}
 	s.buffer.discard(int(count))
 	s.acked, s.next = ack, max(s.next, ack)
 	s.resetProbes()
+}
+
+// recordRoundTrip also shrinks the congestion window when a queue builds up.
+// A router's queue can hold more than a whole window, and then never drops.
+func (s *sender) recordRoundTrip(sample time.Duration) {
+	if s.minRoundTrip == 0 {
+		s.roundTrip, s.minRoundTrip = sample, sample
+	}
+	s.roundTrip += (sample - s.roundTrip) / 4
+	s.minRoundTrip = min(s.minRoundTrip, sample)
+	if target := s.minRoundTrip + maxQueueDelay; sample > target && s.congestionWindow > minDelayedWindow {
+		ratio := max(float64(target)/float64(sample), 0.5)
+		s.congestionWindow = max(int32(float64(s.congestionWindow)*ratio), minDelayedWindow)
+		s.slowStartThreshold = s.congestionWindow
+	}
 }
 
 func (s *sender) resetProbes() { s.probeDeadline, s.backoffCount, s.unansweredProbes = 0, 0, 0 }

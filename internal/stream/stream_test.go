@@ -156,6 +156,7 @@ func TestCongestionResponse(t *testing.T) {
 	}{
 		{1, 12_500_000, 1 << 20, 15 * time.Millisecond},
 		{8, 12_500_000, 1 << 20, 15 * time.Millisecond},
+		{1, 1_250_000, 16 << 20, 15 * time.Millisecond},
 		{1, 125_000, 256 << 10, 50 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("%+v", link), func(t *testing.T) {
@@ -168,7 +169,10 @@ func TestCongestionResponse(t *testing.T) {
 				clients, hosts = append(clients, dialer.conn), append(hosts, host)
 			}
 			buffer, deliveredSize := make([]byte, 1<<20), 0
-			for range duration / (5 * time.Millisecond) {
+			var totalBacklog time.Duration
+			const stepCount = duration / (5 * time.Millisecond)
+			for range stepCount {
+				totalBacklog += max(n.queueEmptyAt.Sub(n.current), 0)
 				for index := range clients {
 					_, _ = clients[index].TryWrite(content)
 					count, _ := hosts[index].TryRead(buffer)
@@ -177,7 +181,10 @@ func TestCongestionResponse(t *testing.T) {
 				n.run(5 * time.Millisecond)
 			}
 			utilization := float64(deliveredSize) / duration.Seconds() / float64(link.bytesPerSecond)
-			t.Logf("utilization=%.2f sent/delivered=%.2f circuits=%d", utilization, float64(n.payloadBytes)/float64(deliveredSize), n.circuitCount)
+			t.Logf("utilization=%.2f sent/delivered=%.2f circuits=%d queue_delay=%s", utilization, float64(n.payloadBytes)/float64(deliveredSize), n.circuitCount, totalBacklog/stepCount)
+			if totalBacklog/stepCount > time.Second {
+				t.Errorf("mean queue delay=%s, expected at most 1s", totalBacklog/stepCount)
+			}
 			if utilization < 0.7 {
 				t.Errorf("utilization=%.2f, expected at least 0.7", utilization)
 			}
