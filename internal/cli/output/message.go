@@ -8,54 +8,49 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// Message encodes a protobuf message as JSON for scripts. Unlike protojson it
-// writes 64-bit integers as numbers and enum values in their short form.
-type Message struct{ proto.Message }
+// Object encodes the fields of protobuf messages as one JSON object. Unlike
+// protojson it writes 64-bit integers as numbers and enum values in short form.
+type Object []proto.Message
 
-// MarshalJSON writes fields in declaration order and omits only absent ones.
-func (m Message) MarshalJSON() ([]byte, error) {
-	message := m.ProtoReflect()
+// MarshalJSON writes fields in declaration order and omits only absent messages.
+func (o Object) MarshalJSON() ([]byte, error) {
 	encoded := []byte{'{'}
-	fields := message.Descriptor().Fields()
-	for index := range fields.Len() {
-		field := fields.Get(index)
-		if field.Message() != nil && field.HasPresence() && !message.Has(field) {
-			continue
+	for _, part := range o {
+		message := part.ProtoReflect()
+		fields := message.Descriptor().Fields()
+		for index := range fields.Len() {
+			field := fields.Get(index)
+			if field.Message() != nil && field.HasPresence() && !message.Has(field) {
+				continue
+			}
+			value, err := json.Marshal(convertField(field, message.Get(field)))
+			if err != nil {
+				return nil, err
+			}
+			if len(encoded) > 1 {
+				encoded = append(encoded, ',')
+			}
+			encoded = append(append(encoded, `"`+field.Name()+`":`...), value...)
 		}
-		value, err := json.Marshal(convertField(field, message.Get(field)))
-		if err != nil {
-			return nil, err
-		}
-		if len(encoded) > 1 {
-			encoded = append(encoded, ',')
-		}
-		encoded = append(append(encoded, `"`+field.Name()+`":`...), value...)
 	}
 	return append(encoded, '}'), nil
 }
 
 func convertField(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
-	switch {
-	case field.IsList():
-		elements := make([]any, value.List().Len())
-		for index := range elements {
-			elements[index] = convertValue(field, value.List().Get(index))
-		}
-		return elements
-	case field.IsMap():
-		entries := map[string]any{}
-		for key, entry := range value.Map().Range {
-			entries[key.String()] = convertValue(field.MapValue(), entry)
-		}
-		return entries
+	if !field.IsList() {
+		return convertValue(field, value)
 	}
-	return convertValue(field, value)
+	elements := make([]any, value.List().Len())
+	for index := range elements {
+		elements[index] = convertValue(field, value.List().Get(index))
+	}
+	return elements
 }
 
 func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
-		return Message{value.Message().Interface()}
+		return Object{value.Message().Interface()}
 	case protoreflect.EnumKind:
 		return formatEnumNumber(field.Enum(), value.Enum())
 	}

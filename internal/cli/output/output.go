@@ -91,3 +91,8 @@ func escapeControls(text string) string {
 	}
 	return text
 }
+
+// WriteHeader writes a row of column names, which spaces separate in names.
+func (t *Text) WriteHeader(names string) {
+	fmt.Fprintln(t.writer, strings.ReplaceAll(names, " ", "\t"))
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+)
+
+func (a *application) newExplainCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "explain IDENTITY SERVICE", Short: "Show why a dial is allowed or what it lacks", Args: cobra.ExactArgs(2),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			identity, service := arguments[0], arguments[1]
+			response, err := api.Explain(ctx, identity, service)
+			if err != nil {
+				return err
+			}
+			return a.writeResult(output.Object{response}, func(text *output.Text) {
+				switch {
+				case response.Connectable:
+					text.WriteLine("Allowed: %s can connect to %s.", identity, service)
+				case response.Allowed:
+					text.WriteLine("Allowed by policy, but %s cannot connect to %s now.", identity, service)
+				default:
+					text.WriteLine("Denied: %s may not dial %s.", identity, service)
+				}
+				text.WriteHeader("CHECK RESULT DETAIL")
+				for _, step := range response.Steps {
+					result := "FAIL"
+					if step.Passed {
+						result = "ok"
+					}
+					text.WriteRow(step.Name, result, step.Detail)
+				}
+				text.WriteLine("(controller %s, index %d)", response.Controller, response.Index)
+			})
+		}),
+	}
+}
+
+func (a *application) newBlockCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "block IDENTITY", Short: "Deny an identity and close its circuits, with or without quorum", Args: cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			response, err := api.Block(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return a.writeResult(output.Object{response}, func(text *output.Text) {
+				if response.Committed {
+					text.WriteLine("Blocked %s. The block is committed at index %d.", arguments[0], response.Index)
+					return
+				}
+				text.WriteLine("Blocked %s at %s.", arguments[0], strings.Join(response.Controllers, ", "))
+				text.WriteLine("The block is not yet committed. It survives restarts, and is committed when quorum returns.")
+			})
+		}),
+	}
+}
+
+func (a *application) newUnblockCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "unblock IDENTITY", Short: "Lift a block; requires quorum", Args: cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			response, err := api.Unblock(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return a.writeSummary(output.Object{response}, "Unblocked %s at index %d.", arguments[0], response.Index)
+		}),
+	}
+}

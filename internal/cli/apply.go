@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/manifest"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// writeReport is the output of every command that commits transactions.
+type writeReport struct {
+	Index          uint64 `json:"index"`
+	RegionDurable  bool   `json:"region_durable"`
+	DryRun         bool   `json:"dry_run,omitempty"`
+	CreatedCount   uint32 `json:"created_count"`
+	UpdatedCount   uint32 `json:"updated_count"`
+	DeletedCount   uint32 `json:"deleted_count"`
+	UnchangedCount uint32 `json:"unchanged_count"`
+}
+
+// addResponse accumulates one transaction. A region-durable write implies that
+// all earlier ones are, so the latest decides.
+func (r *writeReport) addResponse(response *apiv1.ApplyResponse) {
+	r.Index, r.RegionDurable = response.Index, response.RegionDurable
+	r.CreatedCount += response.Result.GetCreatedCount()
+	r.UpdatedCount += response.Result.GetUpdatedCount()
+	r.DeletedCount += response.Result.GetDeletedCount()
+	r.UnchangedCount += response.Result.GetUnchangedCount()
+}
+
+func (a *application) printWriteReport(report writeReport) error {
+	return a.writeResult(report, func(text *output.Text) {
+		counts := fmt.Sprintf("%d created, %d updated, %d deleted, %d unchanged", report.CreatedCount, report.UpdatedCount, report.DeletedCount, report.UnchangedCount)
+		if report.DryRun {
+			text.WriteLine("Dry run at index %d: %s. Nothing was written.", report.Index, counts)
+			return
+		}
+		text.WriteLine("Committed at index %d: %s.", report.Index, counts)
+		if !report.RegionDurable {
+			text.WriteLine("Warning: no controller in a second region has confirmed this write.")
+		}
+	})
+}
+
+func (a *application) applyAndPrint(ctx context.Context, api *client.Client, request *apiv1.ApplyRequest) error {
+	response, err := api.Apply(ctx, request)
+	if err != nil {
+		return err
+	}
+	report := writeReport{DryRun: request.DryRun}
+	report.addResponse(response)
+	return a.printWriteReport(report)
+}
+
+func addRequestIDFlag(command *cobra.Command, requestID *string) {
+	command.Flags().StringVar(requestID, "request-id", "", "idempotency key: a retry with the same `ID` returns the first result (default random)")
+}
+
+func (a *application) newApplyCommand() *cobra.Command {
+	var (
+		paths         []string
+		prune         bool
+		expectedIndex uint64
+		request       apiv1.ApplyRequest
+	)
+	command := &cobra.Command{
+		Use: "apply -f FILE", Short: "Create or replace objects in one atomic transaction", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) (err error) {
+			if request.Transaction, err = a.readManifests(paths); err != nil {
+				return err
+			}
+			request.Transaction.Prune, request.Transaction.ExpectedIndex = prune, expectedIndex
+			return a.applyAndPrint(ctx, api, &request)
+		}),
+	}
+	addManifestFlag(command, &paths)
+	addRequestIDFlag(command, &request.RequestId)
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check the transaction and change nothing")
+	command.Flags().BoolVar(&prune, "prune", false, "also delete the objects that the files omit")
+	command.Flags().Uint64Var(&expectedIndex, "expected-index", 0, "fail if the configuration changed after `INDEX`")
+	return command
+}
+
+func (a *application) newDeleteCommand() *cobra.Command {
+	var request apiv1.ApplyRequest
+	command := &cobra.Command{
+		Use: "delete KIND NAME", Short: "Delete an object and every reference to it", Args: cobra.ExactArgs(2),
+		ValidArgsFunction: completeKind,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			kind, err := findKind(arguments[0])
+			if err != nil {
+				return err
+			}
+			if kind.stored == apiv1.Kind_KIND_UNSPECIFIED {
+				return newUsageError("%s are runtime state and cannot be deleted", kind.plural)
+			}
+			reference := &apiv1.Reference{Kind: kind.stored, Name: arguments[1]}
+			// `get terminators` lists both kinds, so either name is accepted here.
+			if reference.Kind == apiv1.Kind_KIND_TERMINATOR {
+				records := &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_TERMINATOR_RECORD}, Name: reference.Name}
+				if _, err := api.List(ctx, records); err == nil {
+					reference.Kind = apiv1.Kind_KIND_TERMINATOR_RECORD
+				}
+			}
+			request.Transaction = &apiv1.Transaction{Deletes: []*apiv1.Reference{reference}}
+			return a.applyAndPrint(ctx, api, &request)
+		}),
+	}
+	addRequestIDFlag(command, &request.RequestId)
+	return command
+}
+
+func (a *application) newResolveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "resolve REQUEST_ID", Short: "Learn the outcome of a write that ended with OUTCOME_UNKNOWN", Args: cobra.ExactArgs(1),
+		Long: "Learn the outcome of a write. If it has not applied, commit an abort so that it never does. Requires quorum.",
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			response, err := api.ResolveRequest(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return a.writeResult(output.Object{response}, func(text *output.Text) {
+				switch {
+				case response.Applied:
+					text.WriteLine("Applied at index %d.", response.Index)
+				case response.Error != nil:
+					text.WriteLine("Not applied, and never will be: %v", apierror.FromProto(response.Error))
+				default:
+					text.WriteLine("Not applied, and never will be.")
+				}
+			})
+		}),
+	}
+}
+
+func (a *application) newDiffCommand() *cobra.Command {
+	var (
+		paths               []string
+		prune, failOnChange bool
+	)
+	command := &cobra.Command{
+		Use: "diff -f FILE", Short: "Show what apply would change", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			transaction, err := a.readManifests(paths)
+			if err != nil {
+				return err
+			}
+			transaction.Prune = prune
+			response, err := api.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
+			if err != nil {
+				return err
+			}
+			changes := response.Result.GetChanges()
+			if a.format == output.Table {
+				err = manifest.WriteDiff(a.stdout, changes)
+			} else {
+				err = a.writeResult(newListing(response.Index, changes, nil), nil)
+			}
+			if err == nil && failOnChange && len(changes) > 0 {
+				return fmt.Errorf("%d objects differ", len(changes))
+			}
+			return err
+		}),
+	}
+	addManifestFlag(command, &paths)
+	command.Flags().BoolVar(&prune, "prune", false, "include the deletions of apply --prune")
+	command.Flags().BoolVar(&failOnChange, "exit-code", false, "exit with 1 if anything differs")
+	return command
+}
+
+func (a *application) newValidateCommand() *cobra.Command {
+	var paths []string
+	command := &cobra.Command{
+		Use: "validate -f FILE", Short: "Check configuration files and their assertions offline", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			transaction, err := a.readManifests(paths)
+			if err != nil {
+				return err
+			}
+			if err := manifest.Check(transaction); err != nil {
+				return asUsageError(err)
+			}
+			counts := map[string]int{"object_count": len(transaction.Puts), "assertion_count": len(transaction.Assertions)}
+			return a.writeSummary(counts, "%d objects are valid and %d assertions hold.", len(transaction.Puts), len(transaction.Assertions))
+		},
+	}
+	addManifestFlag(command, &paths)
+	return command
+}
+
+func (a *application) newExportCommand() *cobra.Command {
+	request := &apiv1.ListRequest{Kinds: manifest.ExportedKinds}
+	command := &cobra.Command{
+		Use: "export", Short: "Print the configuration as a file that apply accepts", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			response, err := api.List(ctx, request)
+			if err != nil {
+				return err
+			}
+			return manifest.Export(a.stdout, response.Objects)
+		}),
+	}
+	addLinearizableFlag(command, &request.Linearizable)
+	return command
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+)
+
+func (a *application) newBackupCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use: "backup --out FILE", Short: "Save and verify the committed configuration, with or without quorum", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			if err := checkWritable(path); err != nil {
+				return err
+			}
+			info, err := saveBackup(ctx, api, path)
+			if err != nil {
+				return err
+			}
+			return a.printBackupInfo("Saved and verified", path, info)
+		}),
+	}
+	addRequiredString(command, &path, "out", "backup `FILE` to write")
+	command.AddCommand(&cobra.Command{
+		Use: "verify FILE", Short: "Check offline that a backup restores", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return a.processBackup("Verified", arguments[0], bootstrap.VerifyBackup)
+		},
+	})
+	return command
+}
+
+// saveBackup replaces the file at path only with a backup that it has read back and verified.
+func saveBackup(ctx context.Context, api *client.Client, path string) (info consensus.BackupInfo, err error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return info, err
+	}
+	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file.
+	if err := api.Backup(ctx, file); err != nil {
+		return info, err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return info, err
+	}
+	if info, err = bootstrap.VerifyBackup(file); err != nil {
+		return info, err
+	}
+	return info, file.CloseAtomicallyReplace()
+}
+
+func (a *application) newRestoreCommand() *cobra.Command {
+	var (
+		configFile, path string
+		lastEpoch        uint64
+		confirmed        bool
+	)
+	command := &cobra.Command{
+		Use: "restore -f FILE --config FILE --confirm", Short: "Rebuild a stopped controller from a backup, as the only member of a new epoch", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if !confirmed {
+				return newUsageError("a restore loses every write after the backup: pass --confirm to attest that all controllers are off")
+			}
+			config, err := nodeconfig.LoadController(configFile)
+			if err != nil {
+				return err
+			}
+			return a.processBackup("Restored", path, func(backup io.Reader) (consensus.BackupInfo, error) {
+				return bootstrap.Restore(config, backup, lastEpoch)
+			})
+		},
+	}
+	command.Flags().StringVarP(&path, "file", "f", "", "backup `FILE`")
+	_ = command.MarkFlagRequired("file")
+	addRequiredString(command, &configFile, "config", "config `FILE` of a controller whose data directory is empty")
+	command.Flags().Uint64Var(&lastEpoch, "last-epoch", 0, "the greatest cluster `EPOCH` so far, if a recovery or restore followed the backup")
+	command.Flags().BoolVar(&confirmed, "confirm", false, "attest that all controllers are off, and restore")
+	return command
+}
+
+func (a *application) processBackup(action, path string, process func(io.Reader) (consensus.BackupInfo, error)) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return asUsageError(err)
+	}
+	defer file.Close()
+	info, err := process(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return a.printBackupInfo(action, path, info)
+}
+
+func (a *application) printBackupInfo(action, path string, info consensus.BackupInfo) error {
+	document := struct {
+		File      string `json:"file"`
+		ClusterID string `json:"cluster_id"`
+		Index     uint64 `json:"index"`
+		TimeMs    int64  `json:"time_ms"`
+	}{path, info.ClusterID, info.Index, info.Time.UnixMilli()}
+	return a.writeSummary(document, "%s %s: cluster %s at index %d, taken at %s.", action, path, info.ClusterID, info.Index, formatTime(document.TimeMs))
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const memberSyntax = "NAME,REGION,HOST:PORT"
+
+func (a *application) newClusterCommand() *cobra.Command {
+	return newParentCommand("cluster", "Create, inspect and change the set of controllers",
+		a.newInitCommand(), a.newStatusCommand(), a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
+		a.newRecoverCommand(), a.newRotateSigningKeyCommand())
+}
+
+func parseMember(text, metricsAddress string) (bootstrap.Member, error) {
+	fields := strings.Split(text, ",")
+	if len(fields) != 3 || checkAddress("member", fields[2]) != nil {
+		return bootstrap.Member{}, newUsageError("--member=%q, expected %s", text, memberSyntax)
+	}
+	member := bootstrap.Member{Name: fields[0], Region: fields[1], Address: fields[2]}
+	if metricsAddress == "off" {
+		return member, nil
+	}
+	member.MetricsAddress = metricsAddress
+	return member, checkAddress("metrics-listen", metricsAddress)
+}
+
+func addMetricsFlag(command *cobra.Command) *string {
+	return command.Flags().String("metrics-listen", nodeconfig.DefaultMetricsAddress, "`HOST:PORT` for metrics in the new config files, or off")
+}
+
+func (a *application) newInitCommand() *cobra.Command {
+	var (
+		plan            bootstrap.Plan
+		members         []string
+		outputDirectory string
+	)
+	command := &cobra.Command{
+		Use: "init --out DIR --member " + memberSyntax + "...", Short: "Create a new cluster's CA, controller directories and admin identity, offline", Args: cobra.NoArgs,
+	}
+	addRequiredString(command, &outputDirectory, "out", "`DIR` to write to")
+	command.Flags().StringArrayVar(&members, "member", nil, "a controller, as `"+memberSyntax+"` (repeatable)")
+	_ = command.MarkFlagRequired("member")
+	addLimitFlags(command, &plan.SessionTTL, &plan.MaxIsolation)
+	metricsAddress := addMetricsFlag(command)
+	command.RunE = func(*cobra.Command, []string) error {
+		for _, text := range members {
+			member, err := parseMember(text, *metricsAddress)
+			if err != nil {
+				return err
+			}
+			plan.Members = append(plan.Members, member)
+		}
+		cluster, err := bootstrap.NewCluster(plan)
+		if err != nil {
+			return err
+		}
+		files, err := cluster.Save(outputDirectory)
+		if err != nil {
+			return err
+		}
+		return a.printClusterFiles(plan.Members, files)
+	}
+	return command
+}
+
+func (a *application) printClusterFiles(members []bootstrap.Member, files bootstrap.Files) error {
+	paths := map[string]string{"root_key_file": files.RootKeyFile, "admin_identity": files.AdminIdentity, "ca_file": files.CAFile}
+	return a.writeResult(paths, func(text *output.Text) {
+		text.WriteRow(files.RootKeyFile, "root CA key: keep it offline")
+		text.WriteRow(files.AdminIdentity, "admin identity, for --identity")
+		text.WriteRow(files.CAFile, "root CA certificate (public)")
+		for index, member := range members {
+			text.WriteRow(files.Controllers[index].Directory, "move to "+member.Address)
+		}
+		text.WriteLine("On each controller's host, run: holdfast controller run --config DIRECTORY/controller.yaml")
+	})
+}
+
+func (a *application) newAddCommand() *cobra.Command {
+	var memberText, rootKeyFile, outputDirectory string
+	command := &cobra.Command{
+		Use: "add --member " + memberSyntax + " --root-key FILE --out DIR", Short: "Add a controller and write its directory", Args: cobra.NoArgs,
+	}
+	addRequiredString(command, &memberText, "member", "the controller, as `"+memberSyntax+"`")
+	addRequiredString(command, &rootKeyFile, "root-key", "the root CA key `FILE` from cluster init")
+	addRequiredString(command, &outputDirectory, "out", "`DIR` in which to create the directory NAME")
+	metricsAddress := addMetricsFlag(command)
+	command.RunE = a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		member, err := parseMember(memberText, *metricsAddress)
+		if err != nil {
+			return err
+		}
+		files, err := bootstrap.AddController(ctx, api, rootKeyFile, member, outputDirectory)
+		if err != nil {
+			return err
+		}
+		a.refreshAddresses(ctx, api)
+		return a.writeSummary(map[string]string{"directory": files.Directory, "config_file": files.ConfigFile},
+			"Added %s. Move %s to %s and start it there. It votes once it has caught up.", member.Name, files.Directory, member.Address)
+	})
+	return command
+}
+
+// refreshAddresses saves the current members to the identity file.
+func (a *application) refreshAddresses(ctx context.Context, api *client.Client) {
+	if _, err := api.RefreshDirectory(ctx); err != nil {
+		a.newLogger().Warn("controller addresses in the identity file were not refreshed", "error", err)
+	}
+}
+
+func (a *application) newRemoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "remove NAME", Short: "Remove a controller and distrust its keys", Args: cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			transaction := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: arguments[0]}}}
+			if err := a.applyAndPrint(ctx, api, &apiv1.ApplyRequest{Transaction: transaction}); err != nil {
+				return err
+			}
+			a.refreshAddresses(ctx, api)
+			return nil
+		}),
+	}
+}
+
+func (a *application) newTransferLeaderCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "transfer-leader NAME", Short: "Make a controller the leader", Args: cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			response, err := api.TransferLeader(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return a.writeSummary(output.Object{response}, "%s is the leader.", response.Leader)
+		}),
+	}
+}
+
+func (a *application) newRotateSigningKeyCommand() *cobra.Command {
+	var request apiv1.RotateSigningKeyRequest
+	command := &cobra.Command{
+		Use: "rotate-signing-key NAME", Short: "Replace the key with which a controller signs session tokens", Args: cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			request.Controller = arguments[0]
+			response, err := api.RotateSigningKey(ctx, &request)
+			if err != nil {
+				return err
+			}
+			return a.writeSummary(output.Object{response}, "%s signs with key %s from index %d.", request.Controller, response.KeyId, response.Index)
+		}),
+	}
+	command.Flags().BoolVar(&request.RevokePrevious, "revoke-previous", false, "also invalidate the sessions that the previous key signed")
+	return command
+}

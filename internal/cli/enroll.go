@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (a *application) newEnrollmentCommand() *cobra.Command {
+	return newParentCommand("enrollment", "Create enrollment tokens", a.newEnrollmentCreateCommand())
+}
+
+func (a *application) newEnrollmentCreateCommand() *cobra.Command {
+	var (
+		identityOrRouter, router, provider string
+		key                                apiv1.EnrollmentKey
+		ttl                                time.Duration
+	)
+	command := &cobra.Command{
+		Use: "create", Short: "Create a token for holdfast enroll", Args: cobra.NoArgs,
+		Example: "  holdfast enrollment create --for scanner-0001\n" +
+			"  holdfast enrollment create --key site-12 --attribute scanner --attribute site-12 --ttl 72h\n" +
+			"  holdfast enrollment create --oidc-provider staff",
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			if ttl < time.Millisecond {
+				return newUsageError("--ttl=%s, expected at least 1ms", ttl)
+			}
+			if key.Name == "" && (len(key.Attributes) > 0 || key.MaxUses > 0 || key.ClaimExisting) {
+				return newUsageError("--attribute, --max-uses and --claim-existing require --key")
+			}
+			request := &apiv1.CreateEnrollmentRequest{TtlMs: uint64(ttl.Milliseconds())}
+			switch {
+			case key.Name != "":
+				request.Target = &apiv1.CreateEnrollmentRequest_Key{Key: &key}
+			case provider != "":
+				request.Target = &apiv1.CreateEnrollmentRequest_OidcProvider{OidcProvider: provider}
+			case router != "":
+				request.Target = &apiv1.CreateEnrollmentRequest_Reference{Reference: &apiv1.Reference{Kind: apiv1.Kind_KIND_ROUTER, Name: router}}
+			default:
+				request.Target = &apiv1.CreateEnrollmentRequest_Name{Name: identityOrRouter}
+			}
+			response, err := api.CreateEnrollment(ctx, request)
+			if err != nil {
+				return err
+			}
+			return a.writeSummary(output.Object{response}, "%s", response.Token)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&identityOrRouter, "for", "", "single-use token for the identity, or else the router, with this `NAME`")
+	flags.StringVar(&router, "for-router", "", "single-use token for the router with this `NAME`")
+	flags.StringVar(&key.Name, "key", "", "reusable enrollment key with this `NAME`")
+	flags.StringVar(&provider, "oidc-provider", "", "token for staff of the OIDC provider with this `NAME`")
+	flags.StringSliceVar(&key.Attributes, "attribute", nil, "`ATTRIBUTE` that the key grants (repeatable)")
+	flags.Uint32Var(&key.MaxUses, "max-uses", 0, "let the key enroll at most `N` identities (default no limit)")
+	flags.BoolVar(&key.ClaimExisting, "claim-existing", false, "let the key enroll imported identities that have its attributes, instead of creating any")
+	flags.DurationVar(&ttl, "ttl", 24*time.Hour, "time until the token expires")
+	targets := []string{"for", "for-router", "key", "oidc-provider"}
+	command.MarkFlagsOneRequired(targets...)
+	command.MarkFlagsMutuallyExclusive(targets...)
+	return command
+}
+
+func (a *application) newEnrollCommand() *cobra.Command {
+	var (
+		enrollment  client.Enrollment
+		idTokenFile string
+	)
+	command := &cobra.Command{
+		Use: "enroll --token TOKEN --out FILE", Short: "Generate a key and write an identity file", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if enrollment.IDToken, err = a.readIDToken(idTokenFile); err != nil {
+				return err
+			}
+			credentials, err := a.enroll(command.Context(), enrollment)
+			if err != nil {
+				return err
+			}
+			document := map[string]string{"name": credentials.Name, "role": string(credentials.Role), "file": enrollment.IdentityFile}
+			return a.writeSummary(document, "Enrolled %s %s. Wrote %s.", credentials.Role, credentials.Name, enrollment.IdentityFile)
+		},
+	}
+	addTokenFlag(command, &enrollment.Token)
+	addRequiredString(command, &enrollment.IdentityFile, "out", "identity `FILE` to write")
+	command.Flags().StringVar(&enrollment.Name, "name", "", "the identity's `NAME`, if the token is a reusable key")
+	addIDTokenFlag(command, &idTokenFile)
+	return command
+}
+
+func addTokenFlag(command *cobra.Command, token *string) {
+	addRequiredString(command, token, "token", "enrollment `TOKEN`, or - for standard input")
+}
+
+func (a *application) enroll(ctx context.Context, enrollment client.Enrollment) (*pki.Credentials, error) {
+	if enrollment.Token == "-" {
+		content, err := a.readInput("-")
+		if err != nil {
+			return nil, err
+		}
+		enrollment.Token = string(content)
+	}
+	// A failure to save after the exchange would spend the token and lose the key.
+	if err := checkWritable(enrollment.IdentityFile); err != nil {
+		return nil, err
+	}
+	return client.Enroll(ctx, enrollment, client.Options{Controller: a.controller})
+}
+
+// checkWritable reports whether a file can be created at path by a rename.
+func checkWritable(path string) error {
+	if info, err := os.Stat(path); path == "" || err == nil && !info.Mode().IsRegular() {
+		return newUsageError("output path %q is not a regular file", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), ".holdfast-*")
+	if err != nil {
+		return newUsageError("cannot write %s: %v", path, err)
+	}
+	file.Close()
+	return os.Remove(file.Name())
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// listing is the output of a read.
+type listing struct {
+	Index     uint64          `json:"index"`
+	Items     []output.Object `json:"items"`
+	Truncated bool            `json:"truncated,omitempty"`
+
+	// formatRow returns the table cells of Items[index].
+	formatRow func(index int) []any
+}
+
+func newListing[Item proto.Message](index uint64, items []Item, formatRow func(Item) []any) listing {
+	result := listing{Index: index, Items: make([]output.Object, len(items))}
+	for index, item := range items {
+		result.Items[index] = output.Object{item}
+	}
+	result.formatRow = func(index int) []any { return formatRow(items[index]) }
+	return result
+}
+
+func (l listing) withTruncated(truncated bool) listing {
+	l.Truncated = truncated
+	return l
+}
+
+// printListing takes the table's column names separated by spaces.
+func (a *application) printListing(result listing, header string) error {
+	return a.writeResult(result, func(text *output.Text) {
+		text.WriteHeader(header)
+		for index := range result.Items {
+			text.WriteRow(result.formatRow(index)...)
+		}
+		if result.Truncated {
+			text.WriteLine("(truncated by --limit; index %d)", result.Index)
+		} else {
+			text.WriteLine("(index %d)", result.Index)
+		}
+	})
+}
+
+func addLinearizableFlag(command *cobra.Command, linearizable *bool) {
+	command.Flags().BoolVar(linearizable, "linearizable", false, "include every acknowledged write; requires quorum")
+}
+
+func (a *application) newGetCommand() *cobra.Command {
+	var request apiv1.ListRuntimeRequest
+	command := &cobra.Command{
+		Use: "get KIND [NAME]", Short: "List objects or runtime state", Args: cobra.RangeArgs(1, 2),
+		Long:              "List objects or runtime state. KIND, singular or plural, is one of:\n  " + strings.Join(listKindNames(), ", "),
+		ValidArgsFunction: completeKind,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			kind, err := findKind(arguments[0])
+			if err != nil {
+				return err
+			}
+			if len(arguments) == 2 {
+				if request.Name = arguments[1]; request.Name == "" {
+					return newUsageError("NAME is empty")
+				}
+			}
+			result, err := kind.list(ctx, api, &request)
+			if err != nil {
+				return err
+			}
+			return a.printListing(result, kind.header)
+		}),
+	}
+	addLinearizableFlag(command, &request.Linearizable)
+	command.Flags().Uint32Var(&request.Limit, "limit", 0, "list at most `N` items (default all)")
+	return command
+}

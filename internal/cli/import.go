@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/manifest"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	// importBatchSize keeps one transaction from delaying other writes for long.
+	importBatchSize = 5000
+	// importRetryWindow outlasts a leader election.
+	importRetryWindow = 5 * time.Second
+	importRetryDelay  = 200 * time.Millisecond
+)
+
+func (a *application) newImportCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use: "import -f FILE.csv", Short: "Create or update identities from a CSV file", Args: cobra.NoArgs,
+		Long: "Create or update identities from the columns name and attributes. The whole file is validated\n" +
+			"before the first transaction. Run the command again to finish an interrupted import.",
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			content, err := a.readInput(path)
+			if err != nil {
+				return err
+			}
+			identities, err := manifest.ParseCSV(path, content)
+			if err != nil {
+				return asUsageError(err)
+			}
+			return a.importIdentities(ctx, api, identities)
+		}),
+	}
+	command.Flags().StringVarP(&path, "file", "f", "", "CSV `FILE`, or - for standard input")
+	_ = command.MarkFlagRequired("file")
+	return command
+}
+
+func (a *application) importIdentities(ctx context.Context, api *client.Client, identities []*apiv1.Object) error {
+	if len(identities) == 0 {
+		return newUsageError("the file has no data rows")
+	}
+	stderrFile, isFile := a.stderr.(*os.File)
+	bar := progressbar.NewOptions(len(identities),
+		progressbar.OptionSetWriter(a.stderr), progressbar.OptionSetDescription("Importing"),
+		progressbar.OptionShowCount(), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetVisibility(isFile && term.IsTerminal(int(stderrFile.Fd()))))
+	var report writeReport
+	importedCount := 0
+	for batch := range slices.Chunk(identities, importBatchSize) {
+		// The first batch is not retried, so that a cluster without quorum refuses at once.
+		retryDeadline := time.Now()
+		if importedCount > 0 {
+			retryDeadline = retryDeadline.Add(importRetryWindow)
+		}
+		response, err := applyWithRetries(ctx, api, &apiv1.Transaction{Puts: batch}, retryDeadline)
+		if err != nil {
+			_ = bar.Clear()
+			return fmt.Errorf("%w\n%d of %d rows are confirmed; run the same command again to finish", err, importedCount, len(identities))
+		}
+		report.addResponse(response)
+		importedCount += len(batch)
+		_ = bar.Add(len(batch))
+	}
+	return a.printWriteReport(report)
+}
+
+// applyWithRetries repeats transient failures under one request ID until deadline.
+func applyWithRetries(ctx context.Context, api *client.Client, transaction *apiv1.Transaction, deadline time.Time) (*apiv1.ApplyResponse, error) {
+	request := &apiv1.ApplyRequest{RequestId: client.NewRequestID(), Transaction: transaction}
+	for {
+		response, err := api.Apply(ctx, request)
+		transient := errors.Is(err, apierror.NoQuorum) || errors.Is(err, apierror.OutcomeUnknown) || errors.Is(err, apierror.Overloaded)
+		if !transient || time.Now().After(deadline) || ctx.Err() != nil {
+			return response, err
+		}
+		time.Sleep(importRetryDelay)
+	}
+}

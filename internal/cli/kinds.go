@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+type listFunc func(context.Context, *client.Client, *apiv1.ListRuntimeRequest) (listing, error)
+
+// kind is a KIND argument of get and delete.
+type kind struct {
+	singular, plural string
+	// stored is unspecified for runtime state.
+	stored apiv1.Kind
+	header string
+	list   listFunc
+}
+
+var kinds = []kind{
+	newStoredKind("identity", "identities", apiv1.Kind_KIND_IDENTITY, "NAME ATTRIBUTES ENROLLED ADMIN BLOCKED", (*apiv1.Object).GetIdentity,
+		func(identity *apiv1.Identity) []any {
+			return []any{identity.Name, identity.Attributes, len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked()}
+		}),
+	newStoredKind("service", "services", apiv1.Kind_KIND_SERVICE, "NAME ATTRIBUTES", (*apiv1.Object).GetService,
+		func(service *apiv1.Service) []any { return []any{service.Name, service.Attributes} }),
+	newStoredKind("policy", "policies", apiv1.Kind_KIND_POLICY, "NAME ACTION IDENTITIES TARGETS", (*apiv1.Object).GetPolicy,
+		func(policy *apiv1.Policy) []any {
+			return []any{policy.Name, output.FormatEnum(policy.Action), formatSelector(policy.Identities), formatSelector(cmp.Or(policy.Services, policy.Routers))}
+		}),
+	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS", listRouters},
+	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED", listTerminators},
+	{"link", "links", apiv1.Kind_KIND_UNSPECIFIED, "NAME UP ROUND_TRIP", listLinks},
+	{"circuit", "circuits", apiv1.Kind_KIND_UNSPECIFIED, "ID SERVICE IDENTITY OWNER EPOCH PATH", listCircuits},
+	newStoredKind("host-setting", "host-settings", apiv1.Kind_KIND_HOST_SETTINGS, "NAME COST PRECEDENCE DISABLED", (*apiv1.Object).GetHostSettings,
+		func(settings *apiv1.HostSettings) []any {
+			return []any{settings.Name, settings.Cost, output.FormatEnum(settings.Precedence), settings.Disabled}
+		}),
+	newStoredKind("enrollment-key", "enrollment-keys", apiv1.Kind_KIND_ENROLLMENT_KEY, "NAME ATTRIBUTES USES MAX_USES EXPIRES", (*apiv1.Object).GetEnrollmentKey,
+		func(key *apiv1.EnrollmentKey) []any {
+			return []any{key.Name, key.Attributes, key.UseCount, key.MaxUses, formatTime(key.ExpiryMs)}
+		}),
+	newStoredKind("oidc-provider", "oidc-providers", apiv1.Kind_KIND_OIDC_PROVIDER, "NAME ISSUER AUDIENCE", (*apiv1.Object).GetOidcProvider,
+		func(provider *apiv1.OidcProvider) []any {
+			return []any{provider.Name, provider.Issuer, provider.Audience}
+		}),
+}
+
+func findKind(name string) (kind, error) {
+	for _, kind := range kinds {
+		if strings.EqualFold(name, kind.singular) || strings.EqualFold(name, kind.plural) {
+			return kind, nil
+		}
+	}
+	return kind{}, newUsageError("unknown KIND %q, expected one of: %s", name, strings.Join(listKindNames(), ", "))
+}
+
+func listKindNames() []string {
+	names := make([]string, len(kinds))
+	for index, kind := range kinds {
+		names[index] = kind.plural
+	}
+	return names
+}
+
+func completeKind(_ *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+	if len(arguments) > 0 {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	return listKindNames(), cobra.ShellCompDirectiveNoFileComp
+}
+
+func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kind, header string, getItem func(*apiv1.Object) Item, formatRow func(Item) []any) kind {
+	return kind{singular, plural, stored, header, func(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+		response, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{stored}, Name: request.Name, Linearizable: request.Linearizable, Limit: request.Limit})
+		items := make([]Item, len(response.GetObjects()))
+		for index, object := range response.GetObjects() {
+			items[index] = getItem(object)
+		}
+		return newListing(response.GetIndex(), items, formatRow).withTruncated(response.GetTruncated()), err
+	}}
+}
+
+func listRouters(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+	response, err := api.ListRouters(ctx, request)
+	result := newListing(response.GetIndex(), response.GetRouters(), func(status *apiv1.RouterStatus) []any {
+		router := status.Router
+		return []any{router.GetName(), router.GetRegion(), router.GetTransit(), status.Online, router.GetDraining(), status.Address, status.DeviceCount, status.CircuitCount}
+	})
+	// Configuration and presence form one flat item, so that every kind has a top-level name.
+	for index, status := range response.GetRouters() {
+		presence := proto.CloneOf(status)
+		presence.Router = nil
+		result.Items[index] = output.Object{status.Router, presence}
+	}
+	return result.withTruncated(response.GetTruncated()), err
+}
+
+func listTerminators(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+	response, err := api.ListTerminators(ctx, request)
+	return newListing(response.GetIndex(), response.GetTerminators(), func(status *apiv1.TerminatorStatus) []any {
+		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target), status.Online, status.Provisional, status.Disabled}
+	}).withTruncated(response.GetTruncated()), err
+}
+
+func listLinks(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+	response, err := api.ListLinks(ctx, request)
+	return newListing(response.GetIndex(), response.GetLinks(), func(link *apiv1.LinkStatus) []any {
+		return []any{link.Name, link.Up, time.Duration(link.RoundTripUs) * time.Microsecond}
+	}).withTruncated(response.GetTruncated()), err
+}
+
+func listCircuits(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+	response, err := api.ListCircuits(ctx, request)
+	return newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
+		return []any{circuit.Id, circuit.Service, circuit.Identity, circuit.Owner, circuit.Epoch, formatPath(circuit.Path)}
+	}).withTruncated(response.GetTruncated()), err
+}
+
+func formatPath(routers []string) string { return strings.Join(routers, " > ") }
+
+func formatSelector(selector *apiv1.Selector) string {
+	switch {
+	case selector.GetAll():
+		return "all"
+	case len(selector.GetAnyOf()) > 0:
+		return "any_of:" + strings.Join(selector.AnyOf, ",")
+	case len(selector.GetAllOf()) > 0:
+		return "all_of:" + strings.Join(selector.AllOf, ",")
+	}
+	return "names:" + strings.Join(selector.GetNames(), ",")
+}
+
+// formatTime returns "" for 0, which means unknown.
+func formatTime(unixMilliseconds int64) string {
+	if unixMilliseconds == 0 {
+		return ""
+	}
+	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339)
+}

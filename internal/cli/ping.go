@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+const (
+	pingTimeout  = 5 * time.Second
+	pingInterval = 200 * time.Millisecond
+	maxPingCount = 1000
+)
+
+type pingReply struct {
+	Path []string `json:"path"`
+	// ConnectMilliseconds includes the controller's authorization, and in the first reply the login.
+	ConnectMilliseconds   float64 `json:"connect_ms"`
+	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+}
+
+func (a *application) newPingCommand() *cobra.Command {
+	command := &cobra.Command{Use: "ping SERVICE", Short: "Open circuits to a service and show their path and round trip", Args: cobra.ExactArgs(1)}
+	count := command.Flags().IntP("count", "c", 3, "number of circuits")
+	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, arguments []string) error {
+		if *count < 1 || *count > maxPingCount {
+			return newUsageError("--count=%d, expected 1 to %d", *count, maxPingCount)
+		}
+		api, err := client.Open(a.identityFile, client.Options{Controller: a.controller})
+		if err != nil {
+			return err
+		}
+		defer api.Close()
+		replies := make([]pingReply, *count)
+		for index := range replies {
+			if index > 0 {
+				time.Sleep(pingInterval)
+			}
+			if replies[index], err = pingService(ctx, overlay, api, arguments[0]); err != nil {
+				return err
+			}
+		}
+		return a.writeResult(map[string][]pingReply{"replies": replies}, func(text *output.Text) {
+			text.WriteHeader("PATH ROUND_TRIP CONNECT")
+			for _, reply := range replies {
+				text.WriteRow(formatPath(reply.Path), fmt.Sprintf("%.2f ms", reply.RoundTripMilliseconds), fmt.Sprintf("%.2f ms", reply.ConnectMilliseconds))
+			}
+		})
+	})
+	return command
+}
+
+func pingService(ctx context.Context, overlay *sdk.Client, api *client.Client, service string) (pingReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	startTime := time.Now()
+	conn, err := overlay.Dial(ctx, service)
+	if err != nil {
+		return pingReply{}, err
+	}
+	defer conn.Close()
+	reply := pingReply{ConnectMilliseconds: toMilliseconds(time.Since(startTime)), RoundTripMilliseconds: toMilliseconds(conn.Route().RoundTrip)}
+	// A device may reach routers only. IDs stand in for names that it cannot look up.
+	path := conn.Route().Path
+	names, _ := api.ResolveRouterNames(ctx, path)
+	for _, id := range path {
+		reply.Path = append(reply.Path, cmp.Or(names[id], fmt.Sprintf("#%d", id)))
+	}
+	return reply, nil
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

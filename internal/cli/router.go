@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/routermetrics"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/router"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (a *application) newRouterCommand() *cobra.Command {
+	return newParentCommand("router", "Enroll, run and drain routers",
+		a.newRouterInitCommand(),
+		newConfigCommand("run", "Run one router until SIGTERM", a.runRouter),
+		newConfigCommand("validate", "Check a router's config file and credentials", func(_ context.Context, path string) error {
+			_, credentials, err := loadRouter(path)
+			return a.printValidated(path, credentials, err)
+		}),
+		a.newDrainingCommand("drain", "Move devices and circuits off a router before maintenance", true),
+		a.newDrainingCommand("undrain", "Return a drained router to service", false))
+}
+
+func loadRouter(path string) (nodeconfig.Router, *pki.Credentials, error) {
+	config, err := nodeconfig.LoadRouter(path)
+	if err != nil {
+		return config, nil, err
+	}
+	credentials, err := loadNodeCredentials(config.CredentialsFile, pki.RoleRouter)
+	return config, credentials, err
+}
+
+func (a *application) runRouter(ctx context.Context, path string) error {
+	config, credentials, err := loadRouter(path)
+	if err != nil {
+		return err
+	}
+	metrics := new(routermetrics.Metrics)
+	running, err := router.Start(router.Options{
+		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
+		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,
+		Logger: a.newNodeLogger(config.Node), Observer: metrics.CountEvent,
+	})
+	if err != nil {
+		return err
+	}
+	defer running.Close()
+	if config.MetricsAddress == "" {
+		<-ctx.Done()
+		return nil
+	}
+	return ignoreInterrupt(ctx, metrics.Serve(ctx, config.MetricsAddress, running.Stats))
+}
+
+func (a *application) newRouterInitCommand() *cobra.Command {
+	var (
+		token, directory string
+		config           = nodeconfig.Router{Node: nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data"}}
+	)
+	command := &cobra.Command{
+		Use: "init --token TOKEN --out DIR --address HOST:PORT", Short: "Enroll a router and write its config file", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkAddress("address", config.AdvertiseAddress); err != nil {
+				return err
+			}
+			if host, port, _ := net.SplitHostPort(config.AdvertiseAddress); net.ParseIP(host).IsLoopback() {
+				config.ListenAddress = config.AdvertiseAddress
+			} else {
+				config.ListenAddress = ":" + port
+			}
+			configFile, credentialsFile := filepath.Join(directory, "router.yaml"), filepath.Join(directory, config.CredentialsFile)
+			if _, err := os.Stat(credentialsFile); err == nil {
+				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
+			}
+			// The config file is written and checked before the token is spent.
+			if err := os.MkdirAll(directory, 0o700); err != nil {
+				return err
+			}
+			if err := config.Save(configFile); err != nil {
+				return err
+			}
+			if _, err := nodeconfig.LoadRouter(configFile); err != nil {
+				return err
+			}
+			if _, err := a.enroll(command.Context(), client.Enrollment{Token: token, IdentityFile: credentialsFile}); err != nil {
+				return err
+			}
+			_, credentials, err := loadRouter(configFile)
+			if err != nil {
+				return err
+			}
+			return a.writeSummary(map[string]string{"name": credentials.Name, "config_file": configFile},
+				"Enrolled router %s. Start it with: holdfast router run --config %s", credentials.Name, configFile)
+		},
+	}
+	addTokenFlag(command, &token)
+	addRequiredString(command, &directory, "out", "`DIR` for the config file, credentials and data")
+	addRequiredString(command, &config.AdvertiseAddress, "address", "`HOST:PORT` at which devices and other routers reach this router")
+	command.Flags().StringVar(&config.MetricsAddress, "metrics-listen", "", "`HOST:PORT` for metrics (default none)")
+	return command
+}
+
+func (a *application) newDrainingCommand(name, summary string, draining bool) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " NAME", Short: summary, Args: cobra.ExactArgs(1),
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+			update := &apiv1.Update{Body: &apiv1.Update_SetDraining{SetDraining: &apiv1.SetFlag{Name: arguments[0], Value: draining}}}
+			return a.applyAndPrint(ctx, api, &apiv1.ApplyRequest{Transaction: &apiv1.Transaction{Updates: []*apiv1.Update{update}}})
+		}),
+	}
+}

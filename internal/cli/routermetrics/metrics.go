@@ -1,0 +1,67 @@
+// Package routermetrics exports a router's state in the Prometheus format.
+package routermetrics
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wirrin-logistics/holdfast/internal/router"
+	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
+)
+
+var eventNames = [...]string{
+	ownership.EventDialAccepted:    "dial_accepted",
+	ownership.EventOwnerChanged:    "owner_changed",
+	ownership.EventCommandObeyed:   "command_obeyed",
+	ownership.EventCommandRejected: "command_rejected",
+	ownership.EventPathSwitched:    "path_switched",
+	ownership.EventClosed:          "closed",
+}
+
+// Metrics is safe for concurrent use.
+type Metrics struct {
+	eventCounts [len(eventNames)]atomic.Uint64
+}
+
+// CountEvent is an ownership.Observer.
+func (m *Metrics) CountEvent(event ownership.Event) {
+	if int(event.Kind) < len(m.eventCounts) {
+		m.eventCounts[event.Kind].Add(1)
+	}
+}
+
+// Serve answers GET /metrics at address until ctx ends.
+func (m *Metrics) Serve(ctx context.Context, address string, readStats func() router.Stats) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { m.collect(output, readStats()) }))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	return server.ListenAndServe()
+}
+
+func (m *Metrics) collect(output chan<- prometheus.Metric, stats router.Stats) {
+	emit := func(name, help string, valueType prometheus.ValueType, value float64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_router_"+name, help, nil, labels), valueType, value)
+	}
+	emit("ingress_circuits", "Circuits that start at this router.", prometheus.GaugeValue, float64(stats.IngressCircuits), nil)
+	emit("egress_circuits", "Circuits that end at this router.", prometheus.GaugeValue, float64(stats.EgressCircuits), nil)
+	emit("links_up", "Links to other routers that are up.", prometheus.GaugeValue, float64(stats.LinksUp), nil)
+	emit("controllers_ready", "Connected controllers that are ready.", prometheus.GaugeValue, float64(stats.ControllersReady), nil)
+	emit("devices", "Connected devices.", prometheus.GaugeValue, float64(stats.Devices), nil)
+	emit("forwarded_frames_total", "Frames forwarded between links.", prometheus.CounterValue, float64(stats.ForwardedFrames), nil)
+	for kind, name := range eventNames {
+		if name != "" {
+			emit("circuit_events_total", "Events of the circuits that start at this router.", prometheus.CounterValue,
+				float64(m.eventCounts[kind].Load()), prometheus.Labels{"event": name})
+		}
+	}
+}

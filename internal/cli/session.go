@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (a *application) newLoginCommand() *cobra.Command {
+	var idTokenFile string
+	command := &cobra.Command{
+		Use: "login", Short: "Print a session token", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			idToken, err := a.readIDToken(idTokenFile)
+			if err != nil {
+				return err
+			}
+			response, err := api.Login(ctx, idToken)
+			if err != nil {
+				return err
+			}
+			if response.RenewCertificate {
+				if _, err := api.RenewCertificate(ctx); err != nil {
+					a.newLogger().Warn("certificate renewal failed", "error", err)
+				}
+			}
+			return a.writeSummary(output.Object{response}, "%s", response.Token)
+		}),
+	}
+	addIDTokenFlag(command, &idTokenFile)
+	return command
+}
+
+func (a *application) newServicesCommand() *cobra.Command {
+	var (
+		request     apiv1.ListServicesRequest
+		idTokenFile string
+	)
+	command := &cobra.Command{
+		Use: "services", Short: "List the services that this identity may dial", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) (err error) {
+			if request.IdToken, err = a.readIDToken(idTokenFile); err != nil {
+				return err
+			}
+			response, err := api.ListServices(ctx, &request)
+			if err != nil {
+				return err
+			}
+			return a.printListing(newListing(response.Index, response.Services, func(service *apiv1.DialableService) []any {
+				return []any{service.Name, service.Attributes}
+			}), "NAME ATTRIBUTES")
+		}),
+	}
+	addLinearizableFlag(command, &request.Linearizable)
+	addIDTokenFlag(command, &idTokenFile)
+	return command
+}

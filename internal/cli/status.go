@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (a *application) newStatusCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "status", Short: "Show members, failure tolerance and the time left until logins stop", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			status, err := api.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			return a.writeResult(output.Object{status}, func(text *output.Text) { writeStatus(text, status) })
+		}),
+	}
+}
+
+func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
+	text.WriteLine("Cluster:            %s (epoch %d, index %d, term %d)", status.ClusterId, status.ClusterEpoch, status.Index, status.Term)
+	text.WriteLine("Leader:             %s", cmp.Or(status.Leader, "none"))
+	if status.Quorum {
+		text.WriteLine("Writes:             accepted")
+	} else {
+		text.WriteLine("Writes:             REFUSED (no quorum)")
+	}
+	text.WriteLine("Failure tolerance:  %d", status.FailureTolerance)
+	text.WriteLine("Logins:             %s", describeCountdown(status.Lease.GetLoginsStopInMs(), status.Quorum))
+	text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), status.Quorum))
+	text.WriteLine("")
+	text.WriteHeader("NAME REGION ADDRESS ROLE STATE INDEX LOGINS_STOP_IN ROUTERS CIRCUITS")
+	for _, member := range status.Members {
+		role := "learner"
+		if member.Leader {
+			role = "leader"
+		} else if member.Voter {
+			role = "voter"
+		}
+		if member.Lease == nil {
+			state := "UNREACHABLE"
+			if member.Reachable {
+				state = "reachable from " + status.Controller
+			}
+			text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index, "", "", "")
+			continue
+		}
+		state := "NOT READY"
+		if member.Ready {
+			state = "ready"
+		}
+		text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index,
+			roundToSeconds(member.Lease.LoginsStopInMs), member.RouterCount, member.CircuitCount)
+	}
+	for _, identity := range status.PendingBlocks {
+		text.WriteLine("Warning: the block of %s is in force but not yet committed", identity)
+	}
+	for _, warning := range status.Warnings {
+		text.WriteLine("Warning: %s", warning)
+	}
+}
+
+func describeCountdown(remainingMilliseconds int64, quorum bool) string {
+	remaining := roundToSeconds(remainingMilliseconds).String()
+	switch {
+	case remainingMilliseconds <= 0:
+		return "STOPPED (lease expired)"
+	case quorum:
+		return "working (would stop in " + remaining + " if quorum were lost now)"
+	}
+	return "working, STOP IN " + remaining
+}
+
+func roundToSeconds(milliseconds int64) time.Duration {
+	return (time.Duration(milliseconds) * time.Millisecond).Truncate(time.Second)
+}

@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"testing"
+)
+
+// waitForCircuit returns the only circuit, once accept holds for it.
+func (c *cluster) waitForCircuit(description string, accept func(listItem) bool) (circuit listItem) {
+	c.t.Helper()
+	waitUntil(c.t, convergenceTimeout, description, func() error {
+		circuits := c.listItems("circuits")
+		if len(circuits) == 1 {
+			circuit = circuits[0]
+		}
+		return checkCondition(len(circuits) == 1 && accept(circuit), "circuits = %+v", circuits)
+	})
+	return circuit
+}
+
+func (c *cluster) waitForTransitCircuit() listItem {
+	c.t.Helper()
+	return c.waitForCircuit("the circuit crosses one transit router", func(circuit listItem) bool {
+		return circuit.Service == "wms" && len(circuit.Path) == 3 && circuit.Path[0] == "edge-1" && circuit.Path[2] == "edge-2"
+	})
+}
+
+func TestStreamSurvivesLossOfOwnerPathAndBackupPath(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	stream := startStream(t, c.startEchoService().proxyAddress)
+	original := c.waitForTransitCircuit()
+
+	c.findNode(original.Owner).pause()
+	current := c.waitForCircuit("another controller owns the circuit", func(circuit listItem) bool {
+		return circuit.ID == original.ID && circuit.Owner != original.Owner && circuit.Epoch > original.Epoch
+	})
+	for range 2 {
+		failedTransit := current.Path[1]
+		c.findNode(failedTransit).kill()
+		stream.requireProgress("the stream flows without " + failedTransit)
+		current = c.waitForCircuit("the path avoids "+failedTransit, func(circuit listItem) bool {
+			return circuit.ID == original.ID && !slices.Contains(circuit.Path, failedTransit)
+		})
+	}
+
+	// The old owner wakes with a record of the circuit on a dead path.
+	c.findNode(original.Owner).resume()
+	c.waitForQuorum(c.findNode(original.Owner))
+	for range 10 {
+		stream.requireProgress("the stream flows beside the old owner")
+		circuits := c.listItems("circuits")
+		if len(circuits) != 1 || circuits[0].ID != original.ID || circuits[0].Epoch < current.Epoch ||
+			(circuits[0].Epoch == current.Epoch && circuits[0].Owner != current.Owner) || !slices.Equal(circuits[0].Path, current.Path) {
+			t.Fatalf("circuits = %+v after %s resumed, expected %+v", circuits, original.Owner, current)
+		}
+	}
+}
+
+func TestStreamSurvivesTransitCrashWithNoController(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	stream := startStream(t, c.startEchoService().proxyAddress)
+	circuit := c.waitForTransitCircuit()
+	killNodes(c.Controllers...)
+	stream.requireProgress("the stream flows with no controller")
+	c.findNode(circuit.Path[1]).kill()
+	stream.requireProgress("the stream flows on its backup path")
+}
+
+func TestHostingRecoversWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	service := c.startEchoService()
+	c.waitForQuorum(c.Controllers...)
+	killNodes(c.Controllers[:3]...)
+	requireOutage := func() {
+		t.Helper()
+		if checkEcho(service.proxyAddress) == nil {
+			t.Fatal("the service answered with no live terminator")
+		}
+	}
+	hostingRouter := c.findNode("edge-2")
+
+	t.Log("restart the hosting router with an intact data directory")
+	hostingRouter.kill()
+	requireOutage()
+	c.startNodes(hostingRouter)
+	waitForEcho(t, service.proxyAddress)
+
+	t.Log("restart the hosting router with an empty data directory, and the host")
+	hostingRouter.kill()
+	service.host.kill()
+	requireNoError(t, os.RemoveAll(hostingRouter.DataDirectory))
+	c.startNodes(hostingRouter)
+	host := c.startHost(service.target, "--router", "edge-2")
+	waitForEcho(t, service.proxyAddress)
+
+	t.Log("move the host to another router")
+	host.kill()
+	hostingRouter.kill()
+	c.startHost(service.target, "--router", "edge-3")
+	waitForEcho(t, service.proxyAddress)
+}
