@@ -71,7 +71,7 @@ faults:
     narration: So does the busiest remaining one.
   - at: 60s
     action: kill
-    target: {role: hosting, share: 0.2, one_per_host: true}
+    target: {role: hosting, share: 0.2, one_per_pair: true}
     for: 2s
     narration: A fifth of the hosting routers are killed, and start 2 s later.
   - at: 100s

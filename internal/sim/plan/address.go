@@ -6,8 +6,8 @@ import (
 	"strconv"
 )
 
-// maxPort keeps listeners below every common range of ephemeral ports.
-const maxPort = 16383
+// maxPort keeps listeners below the ephemeral ports of Linux.
+const maxPort = 32767
 
 // AddressBook gives every controller, router and shard a port of its own, so
 // that any number of shards can share a machine. From BasePort upward it holds
@@ -48,7 +48,9 @@ func (b *AddressBook) GetNodeEndpoint(node NodeID, moveCount int) Endpoint {
 }
 
 // GetShardEndpoint returns where a shard publishes its measurements.
-func (b *AddressBook) GetShardEndpoint(shard int) Endpoint { return b.newEndpoint(b.hosts[shard], shard) }
+func (b *AddressBook) GetShardEndpoint(shard int) Endpoint {
+	return b.newEndpoint(b.hosts[shard], shard)
+}
 
 func (b *AddressBook) newEndpoint(host string, portOffset int) Endpoint {
 	port := strconv.Itoa(b.basePort + portOffset)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
@@ -17,6 +18,8 @@ const (
 	Reader
 	// Revoked devices dial RevokedService until and after their revocation.
 	Revoked
+	// Canary devices may dial every service. Each times the restarts of one hosting router.
+	Canary
 )
 
 // RevokedService is the index of the only service that a Revoked device may dial.
@@ -27,8 +30,8 @@ type Device struct {
 	Identity ids.Identity
 	Site     NodeID
 	Kind     DeviceKind
-	// Group indexes the population's groups for a Member, and the traffic's
-	// revocations for a Revoked device.
+	// Group indexes the population's groups for a Member, the traffic's
+	// revocations for a Revoked device, and Plan.Nodes for a Canary.
 	Group int
 	Team  int
 }
@@ -57,32 +60,37 @@ func (p *Plan) buildDevices() {
 		add(p.Sites[random.IntN(len(p.Sites))], Reader, 0)
 	}
 	for revocation := range p.Scenario.Traffic.Revocations {
-		for _, sites := range p.groupSitesByRegion() {
+		for _, sites := range p.regionSites {
 			add(sites[random.IntN(len(sites))], Revoked, revocation)
 		}
 	}
-}
-
-func (p *Plan) groupSitesByRegion() [][]NodeID {
-	regions := make([][]NodeID, len(p.Scenario.Topology.Regions))
-	for _, site := range p.Sites {
-		regions[p.Nodes[site].Region] = append(regions[p.Nodes[site].Region], site)
+	for _, router := range p.Routers {
+		if node := &p.Nodes[router]; node.Role == scenario.Hosting {
+			sites := p.regionSites[node.Region]
+			add(sites[random.IntN(len(sites))], Canary, int(router))
+		}
 	}
-	return regions
 }
 
 // ListRouters returns the routers that device may connect to, in order of
 // preference. A reader has one in every region, so that its lookups reach
 // different controllers.
-func (p *Plan) ListRouters(device *Device) []NodeID {
-	var routers []NodeID
+func (p *Plan) ListRouters(device *Device) (routers []NodeID) {
+	pickRouter := func(region int) NodeID {
+		sites := p.regionSites[region%len(p.regionSites)]
+		return p.Nodes[sites[int(device.Identity)%len(sites)]].Routers[0]
+	}
 	if device.Kind == Reader {
-		for _, sites := range p.groupSitesByRegion() {
-			routers = append(routers, p.Nodes[sites[int(device.Identity)%len(sites)]].Routers[0])
+		for region := range p.regionSites {
+			routers = append(routers, pickRouter(region))
 		}
 		return routers
 	}
-	own := p.Nodes[device.Site].Routers
-	first := int(device.Identity) % len(own)
-	return append(append(routers, own[first:]...), own[:first]...)
+	site := &p.Nodes[device.Site]
+	first := int(device.Identity) % len(site.Routers)
+	routers = slices.Concat(site.Routers[first:], site.Routers[:first])
+	if p.Scenario.Topology.RemoteFallback && len(p.regionSites) > 1 {
+		routers = append(routers, pickRouter(site.Region+1))
+	}
+	return routers
 }

@@ -69,6 +69,7 @@ type Plan struct {
 	Teams              []Team
 
 	rackCount     int
+	regionSites   [][]NodeID
 	roundTrips    [][]time.Duration
 	commonWeights Distribution
 	// commonShare is the fraction of connects that go to common services.
@@ -118,13 +119,13 @@ func (p *Plan) RoundTrip(from, to NodeID) time.Duration {
 	return p.roundTrips[first.Region][second.Region]
 }
 
-// FindRouter returns the node of a router.
-func (p *Plan) FindRouter(router ids.Router) (NodeID, bool) {
-	index := int(router) - firstObjectID
-	if index < 0 || index >= len(p.Routers) {
+// FindHost returns the node of a host's identity.
+func (p *Plan) FindHost(identity ids.Identity) (NodeID, bool) {
+	index := int(identity) - firstObjectID
+	if index < 0 || index >= len(p.Hosts) {
 		return 0, false
 	}
-	return p.Routers[index], true
+	return p.Hosts[index], true
 }
 
 func (p *Plan) addNode(node Node) NodeID {

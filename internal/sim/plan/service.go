@@ -10,8 +10,8 @@ import (
 )
 
 // sharedPolicyCount counts the policies that belong to no team: use_router,
-// bind, and dial for the common services.
-const sharedPolicyCount = 3
+// bind, dial for the common services, and dial for the canaries.
+const sharedPolicyCount = 4
 
 // Service is one service and its hosts.
 type Service struct {
@@ -32,9 +32,6 @@ type Team struct {
 
 func (p *Plan) buildServices(hostingRacks [][]NodeID) error {
 	population := &p.Scenario.Population
-	p.NewRandom("hosting racks", 0).Shuffle(len(hostingRacks), func(i, j int) {
-		hostingRacks[i], hostingRacks[j] = hostingRacks[j], hostingRacks[i]
-	})
 	hostCounts := Apportion(population.Hosts, mapWeights(population.Services, func(class scenario.ServiceClass) float64 {
 		return float64(class.Count * class.HostsPerService)
 	}), 1)

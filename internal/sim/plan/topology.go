@@ -9,7 +9,8 @@ import (
 )
 
 // buildTopology adds the controllers, routers and sites, and returns the
-// hosting routers of each rack.
+// hosting routers of each rack. Consecutive racks are in different regions, so
+// that the hosts of one service are too.
 func (p *Plan) buildTopology() (hostingRacks [][]NodeID) {
 	topology := &p.Scenario.Topology
 	for regionIndex, region := range topology.Regions {
@@ -32,16 +33,27 @@ func (p *Plan) buildTopology() (hostingRacks [][]NodeID) {
 	siteShares := mapWeights(topology.Regions, func(region scenario.Region) float64 { return region.SiteShare })
 	accessCounts := Apportion(topology.Routers.Access, siteShares, topology.RoutersPerSite)
 	var accessRacks [][]NodeID
+	regionRacks := make([][][]NodeID, len(topology.Regions))
 	for region := range topology.Regions {
 		transits := slices.Concat(p.addRouters(scenario.Transit, region, transitCounts[region], 1, nil)...)
-		hostingRacks = append(hostingRacks, p.addRouters(scenario.Hosting, region, hostingCounts[region], 2, transits)...)
+		regionRacks[region] = p.addRouters(scenario.Hosting, region, hostingCounts[region], 2, transits)
 		accessRacks = append(accessRacks, p.addRouters(scenario.Access, region, accessCounts[region], topology.RoutersPerSite, transits)...)
 	}
+	p.regionSites = make([][]NodeID, len(topology.Regions))
 	for index, routers := range accessRacks {
 		first := p.Nodes[routers[0]]
 		p.Sites = append(p.Sites, p.addNode(Node{
 			Name: fmt.Sprintf("site-%d", index+1), Role: RoleSite, Region: first.Region, Routers: routers, Rack: first.Rack,
 		}))
+		p.regionSites[first.Region] = append(p.regionSites[first.Region], p.Sites[index])
+	}
+	regionOrder := p.NewRandom("hosting regions", 0).Perm(len(regionRacks))
+	for index := range slices.Max(hostingCounts) {
+		for _, region := range regionOrder {
+			if index < len(regionRacks[region]) {
+				hostingRacks = append(hostingRacks, regionRacks[region][index])
+			}
+		}
 	}
 	return hostingRacks
 }

@@ -91,8 +91,8 @@ type Target struct {
 	Share   float64  `yaml:"share"`
 	Count   int      `yaml:"count"`
 	Pick    Pick     `yaml:"pick"`
-	// OnePerHost picks at most one of the routers that a host binds through.
-	OnePerHost bool `yaml:"one_per_host"`
+	// OnePerPair leaves running the other routers of the same hosts or site.
+	OnePerPair bool `yaml:"one_per_pair"`
 }
 
 // Fault is one timed action.

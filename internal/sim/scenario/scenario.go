@@ -3,8 +3,6 @@
 package scenario
 
 import (
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -47,6 +45,8 @@ type Topology struct {
 	LeaderRegion   string       `yaml:"leader_region"`
 	Routers        RouterCounts `yaml:"routers"`
 	RoutersPerSite int          `yaml:"routers_per_site"`
+	// RemoteFallback gives each device a last-choice access router in the next region.
+	RemoteFallback bool `yaml:"remote_fallback"`
 	// Uplinks is the number of transit routers that each other router links to.
 	Uplinks int `yaml:"uplinks"`
 }
@@ -113,19 +113,6 @@ type Window struct {
 	Name  string        `yaml:"name"`
 	From  time.Duration `yaml:"from"`
 	Until time.Duration `yaml:"until"`
-}
-
-// Load reads and validates the scenario file at path.
-func Load(path string) (*Scenario, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	scenario, err := Parse(content)
-	if err != nil {
-		return nil, fmt.Errorf("scenario %s: %w", path, err)
-	}
-	return scenario, nil
 }
 
 // Parse decodes and validates a scenario. Unknown fields are errors.

@@ -35,6 +35,9 @@ type Episode struct {
 // IsOutage reports whether the nodes do not run during the episode.
 func (e *Episode) IsOutage() bool { return isOutage(e.Fault.Action) }
 
+// EndsProcess reports whether the nodes lose their memory.
+func (e *Episode) EndsProcess() bool { return e.IsOutage() && e.Fault.Action != scenario.Pause }
+
 // Includes reports whether node is in Nodes.
 func (e *Episode) Includes(node plan.NodeID) bool {
 	_, found := slices.BinarySearch(e.Nodes, node)
@@ -213,7 +216,7 @@ func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Targe
 	for _, node := range candidates {
 		rack := r.plan.Nodes[node].Rack
 		needsRunningNode := isOutage(fault.Action) || fault.Action == scenario.Recover
-		if len(selected) == count || needsRunningNode && isDown(node) || target.OnePerHost && affectedRacks[rack] {
+		if len(selected) == count || needsRunningNode && isDown(node) || target.OnePerPair && affectedRacks[rack] {
 			continue
 		}
 		affectedRacks[rack] = true

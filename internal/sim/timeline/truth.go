@@ -29,7 +29,6 @@ type interval struct {
 
 // state is the connectivity during one interval.
 type state struct {
-	plan *plan.Plan
 	down []bool
 	cuts []Episode
 	// components has, for each router, the connected parts of the transit core that it can use.
@@ -82,13 +81,18 @@ func (t *Truth) holdsThroughout(from, until time.Duration, condition func(*state
 // path to a running host of service throughout [from, until].
 func (t *Truth) CanReachService(site plan.NodeID, routers []plan.NodeID, service *plan.Service, from, until time.Duration) bool {
 	return t.holdsThroughout(from, until, func(s *state) bool {
-		return slices.ContainsFunc(service.Hosts, func(host plan.NodeID) bool { return s.hasPath(site, routers, host) })
+		return slices.ContainsFunc(service.Hosts, func(host plan.NodeID) bool { return s.hasPath(site, routers, t.plan.Nodes[host].Routers, host) })
 	})
 }
 
 // CanReachHost is CanReachService for one host.
 func (t *Truth) CanReachHost(site plan.NodeID, routers []plan.NodeID, host plan.NodeID, from, until time.Duration) bool {
-	return t.holdsThroughout(from, until, func(s *state) bool { return s.hasPath(site, routers, host) })
+	return t.holdsThroughout(from, until, func(s *state) bool { return s.hasPath(site, routers, t.plan.Nodes[host].Routers, host) })
+}
+
+// CanReachHostThrough is CanReachHost for one of the host's routers.
+func (t *Truth) CanReachHostThrough(site plan.NodeID, routers []plan.NodeID, host, egress plan.NodeID, from, until time.Duration) bool {
+	return t.holdsThroughout(from, until, func(s *state) bool { return s.hasPath(site, routers, []plan.NodeID{egress}, host) })
 }
 
 // CanReachController reports whether one of routers connects a device at site
@@ -107,7 +111,7 @@ func (t *Truth) IsRunning(node plan.NodeID, at time.Duration) bool {
 }
 
 func computeState(p *plan.Plan, episodes []Episode, at time.Duration) *state {
-	s := &state{plan: p, down: make([]bool, len(p.Nodes)), components: make([][]plan.NodeID, len(p.Nodes))}
+	s := &state{down: make([]bool, len(p.Nodes)), components: make([][]plan.NodeID, len(p.Nodes))}
 	for _, episode := range episodes {
 		switch {
 		case at < episode.Fault.At || at >= episode.End:
@@ -160,9 +164,9 @@ func (e *Episode) separates(node, peer plan.NodeID) bool {
 	return e.Includes(node) && (isPeer || len(e.Peers) == 0 && !e.Includes(peer))
 }
 
-func (s *state) hasPath(site plan.NodeID, routers []plan.NodeID, host plan.NodeID) bool {
-	for _, ingress := range routers {
-		for _, egress := range s.plan.Nodes[host].Routers {
+func (s *state) hasPath(site plan.NodeID, ingresses, egresses []plan.NodeID, host plan.NodeID) bool {
+	for _, ingress := range ingresses {
+		for _, egress := range egresses {
 			sharesComponent := slices.ContainsFunc(s.components[ingress], func(label plan.NodeID) bool { return slices.Contains(s.components[egress], label) })
 			if sharesComponent && s.isLinked(site, ingress) && s.isLinked(egress, host) {
 				return true

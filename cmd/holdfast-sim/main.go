@@ -1,0 +1,13 @@
+// Command holdfast-sim runs scenarios and benchmarks against the product's own
+// controllers, routers and SDK.
+package main
+
+import (
+	"os"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/command"
+)
+
+func main() {
+	os.Exit(command.Execute(os.Args[1:], os.Stdout, os.Stderr))
+}

@@ -1,0 +1,83 @@
+package scenario
+
+import (
+	"math"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func readReference(t testing.TB) string {
+	t.Helper()
+	content, err := os.ReadFile("../../../scenarios/region-fire.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestParseNamesTheProblem(t *testing.T) {
+	reference := readReference(t)
+	for _, testCase := range []struct{ name, old, replacement, expected string }{
+		{"unknown field", "uplinks: 3", "uplink: 3", `unknown field "uplink"`},
+		{"later version", "version: 1", "version: 2", "version=2"},
+		{"missing round trip", "    - {between: [east, west], time: 70ms}\n", "", "between east and west"},
+		{"shares that do not sum to 1", "site_share: 0.6", "site_share: 0.5", "expected 1"},
+		{"unknown group", "group: handhelds", "group: phones", `unknown group "phones"`},
+		{"unknown region", "regions: [central]", "regions: [north]", `unknown region "north"`},
+		{"unknown action", "action: kill", "action: melt", `unknown action "melt"`},
+		{"fault after the end", "at: 160s", "at: 201s", "faults[6].at=3m21s"},
+		{"busiest controller", "role: transit, pick: busiest", "role: controller, pick: busiest", "pick busiest needs"},
+		{"raised limit", "duration: 200s", "duration: 200s\nlimits: {session_ttl: 11m}", "11m0s must be from"},
+		{"negative rate", "rate: 667", "rate: -1", "rate=-1"},
+		{"unknown check", "require: [P1,", "require: [P9,", `unknown check "P9"`},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			_, err := Parse([]byte(strings.Replace(reference, testCase.old, testCase.replacement, 1)))
+			if err == nil || !strings.Contains(err.Error(), testCase.expected) {
+				t.Errorf("error = %v, expected one that contains %q", err, testCase.expected)
+			}
+		})
+	}
+}
+
+func TestScaleKeepsTimesAndSource(t *testing.T) {
+	source, err := Parse([]byte(readReference(t)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	scaled, err := source.Scale(0.5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if stream := scaled.Traffic.Connects[1]; stream.Rate != 333.5 || stream.Lifetimes[0].Mean != 2*time.Second || scaled.Population.Identities != 150_000 {
+		t.Errorf("scaled stream = %+v, identities = %d", stream, scaled.Population.Identities)
+	}
+	if rate := source.Traffic.Connects[1].Rate; rate != 667 {
+		t.Errorf("the source's rate became %v, expected 667", rate)
+	}
+	for _, factor := range []float64{0, -1, math.NaN(), math.Inf(1)} {
+		if _, err := source.Scale(factor); err == nil {
+			t.Errorf("scale=%v was accepted", factor)
+		}
+	}
+}
+
+func TestInterpolateRate(t *testing.T) {
+	stream := ConnectStream{Rate: 10, Ramp: []RatePoint{{10 * time.Second, 110}, {20 * time.Second, 50}}}
+	for offset, expected := range map[time.Duration]float64{0: 10, 5 * time.Second: 60, 15 * time.Second: 80, time.Minute: 50} {
+		if rate := stream.InterpolateRate(offset); rate != expected {
+			t.Errorf("rate at %s = %v, expected %v", offset, rate, expected)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(readReference(f))
+	f.Fuzz(func(t *testing.T, content string) {
+		if parsed, err := Parse([]byte(content)); err == nil && parsed.Duration <= 0 {
+			t.Errorf("duration=%s was accepted", parsed.Duration)
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package traffic
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
+	"github.com/wirrin-logistics/holdfast/internal/sim/process"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+const (
+	// During set-up, one dial is in flight for every circuitsPerOpener initial
+	// circuits of the run, within these limits for the whole run.
+	circuitsPerOpener = 100
+	minOpeners        = 64
+	maxOpeners        = 4096
+
+	revokedDialPeriod = 250 * time.Millisecond
+)
+
+// arrival is one planned connect.
+type arrival struct {
+	start    time.Duration
+	device   *device
+	service  *plan.Service
+	lifetime time.Duration
+	access   history.Access
+	// client is acquired. previous is set for a cold connect, which closes it.
+	client, previous *sdk.Client
+}
+
+// generateConnects runs this process's share of one stream. It is open-loop:
+// no arrival waits for an earlier one.
+func (d *Devices) generateConnects(ctx context.Context, streamIndex int) {
+	p, stream := d.child.Plan, &d.traffic.Connects[streamIndex]
+	members, peakRate := d.getGroup(stream.Group).members, stream.PeakRate()
+	localRate := peakRate * d.getGroup(stream.Group).computeShare()
+	if localRate == 0 {
+		return
+	}
+	random := p.NewRandom("arrivals in "+d.child.Process.Name, streamIndex)
+	drawLifetime := newLifetimeMixture(stream.Lifetimes, func(lifetime scenario.Lifetime) float64 { return lifetime.Share })
+	reportExhaustion := sync.OnceFunc(func() {
+		d.child.RecordIncident("group %s has no idle device for a cold connect: raise its share or shorten its lifetimes", stream.Group)
+	})
+	for seconds := random.ExpFloat64() / localRate; seconds < p.Scenario.Duration.Seconds(); seconds += random.ExpFloat64() / localRate {
+		next := arrival{start: time.Duration(seconds * float64(time.Second)), lifetime: drawLifetime(random)}
+		first := random.IntN(len(members))
+		// Thinning turns the process at the peak rate into one that follows the ramp.
+		if random.Float64()*peakRate >= stream.InterpolateRate(next.start) {
+			continue
+		}
+		if !d.child.SleepUntil(ctx, next.start) {
+			return
+		}
+		if !next.acquireDevice(members, first, stream.Kind == scenario.Cold) {
+			reportExhaustion()
+			continue
+		}
+		if stream.Kind == scenario.Forbidden {
+			next.service, next.access = &p.Services[p.DrawForbiddenService(next.device.Device, random)], history.AccessForbidden
+		} else {
+			next.service = &p.Services[p.DrawService(next.device.Device, random)]
+		}
+		d.operations.Go(func() { d.connect(ctx, &next) })
+	}
+}
+
+// acquireDevice takes members[first] or, for a cold connect, the first idle member from there on.
+func (a *arrival) acquireDevice(members []*device, first int, cold bool) bool {
+	if !cold {
+		a.device, a.client = members[first], members[first].acquire()
+		return true
+	}
+	for step := 0; step < len(members) && a.client == nil; step++ {
+		a.device = members[(first+step)%len(members)]
+		a.client, a.previous = a.device.acquireCold()
+	}
+	return a.client != nil
+}
+
+// newLifetimeMixture returns a function that draws an exponential lifetime from a component chosen by weigh.
+func newLifetimeMixture(lifetimes []scenario.Lifetime, weigh func(scenario.Lifetime) float64) func(*rand.Rand) time.Duration {
+	var weights []float64
+	for _, lifetime := range lifetimes {
+		weights = append(weights, weigh(lifetime))
+	}
+	components := plan.NewDistribution(weights)
+	return func(random *rand.Rand) time.Duration {
+		if len(lifetimes) == 0 {
+			return 0
+		}
+		return time.Duration(random.ExpFloat64() * float64(lifetimes[components.Draw(random)].Mean))
+	}
+}
+
+// connect carries out and records one arrival.
+func (d *Devices) connect(ctx context.Context, next *arrival) {
+	child, source := d.child, next.device
+	record := history.Connect{
+		Start: next.start, Lag: child.Now() - next.start, Identity: source.Identity, Service: next.service.ID,
+		Access: next.access, Cold: next.previous != nil,
+	}
+	ctx, cancel := d.limitOperation(ctx, next.start)
+	defer cancel()
+	var result reply
+	if record.Cold {
+		_ = next.previous.Close()
+		result.err = source.lookUpServices(ctx, next.client, true)
+		result.arrival = child.Now()
+	}
+	if result.err == nil {
+		result = source.sendRequest(ctx, next.client, next.service, requestOnce)
+	}
+	record.Latency, record.Code, record.WrongReply = result.arrival-next.start, classifyError(result.err), result.wrong
+	// The answer was due within the round trips of an undisturbed connect. A
+	// later loss of every path does not excuse a connect that was already late.
+	record.Ineligible = !child.Truth.CanReachService(source.Site, source.routers, next.service, next.start, min(result.arrival, next.start+inFlightLimit))
+	history.Append(child.Recorder, record)
+	d.displayConnect(&record, result.err)
+
+	if result.err != nil {
+		source.release()
+		return
+	}
+	d.holdCircuit(idleCircuit{conn: result.conn, device: source, service: next.service, start: result.arrival}, result.arrival+next.lifetime)
+}
+
+// inFlightLimit is how long after its start a connect can still be made ineligible by a fault.
+const inFlightLimit = 500 * time.Millisecond
+
+func (d *Devices) displayConnect(record *history.Connect, err error) {
+	if record.Access != history.AccessAllowed || record.Ineligible {
+		return
+	}
+	progress := process.Progress{Connects: 1, MaxLag: record.Lag}
+	if err == nil {
+		progress.MaxLatency = record.Latency
+	} else {
+		progress.FailedConnects = 1
+		d.child.Logger.Warn("connect failed", "start", record.Start, "identity", record.Identity, "cold", record.Cold, "error", err)
+	}
+	d.child.AddProgress(progress)
+}
+
+// openInitialCircuits brings a stream to its steady state. A live circuit
+// belongs to a component in proportion to share times mean, and an exponential
+// lifetime's remainder has the same distribution as the whole.
+func (d *Devices) openInitialCircuits(ctx context.Context, streamIndex int) error {
+	p, stream := d.child.Plan, &d.traffic.Connects[streamIndex]
+	source := d.getGroup(stream.Group)
+	random := p.NewRandom("initial circuits in "+d.child.Process.Name, streamIndex)
+	drawLifetime := newLifetimeMixture(stream.Lifetimes, func(lifetime scenario.Lifetime) float64 { return lifetime.Share * lifetime.Mean.Seconds() })
+	arrivals := make([]arrival, d.apportion(stream.InitialCircuits, source))
+	for index := range arrivals {
+		member := source.members[random.IntN(len(source.members))]
+		arrivals[index] = arrival{device: member, service: &p.Services[p.DrawService(member.Device, random)], lifetime: drawLifetime(random)}
+	}
+	return process.RunParallel(ctx, len(arrivals), d.countOpeners(stream.InitialCircuits, source), func(ctx context.Context, index int) error {
+		next := &arrivals[index]
+		conn, err := d.openDuringSetUp(ctx, next.device, next.service, requestOnce)
+		if err == nil {
+			d.holdCircuit(idleCircuit{conn: conn, device: next.device, service: next.service}, next.lifetime)
+		}
+		return err
+	})
+}
+
+func (d *Devices) countOpeners(circuitCount int, source *group) int {
+	return 1 + d.apportion(min(max(circuitCount/circuitsPerOpener, minOpeners), maxOpeners), source)
+}
+
+// openDuringSetUp acquires the device, and retries until it has a verified reply.
+func (d *Devices) openDuringSetUp(ctx context.Context, source *device, service *plan.Service, kind byte) (conn *sdk.Conn, err error) {
+	client := source.acquire()
+	err = d.child.Retry(ctx, "open a circuit", func(ctx context.Context) error {
+		result := source.sendRequest(ctx, client, service, kind)
+		if result.wrong {
+			d.child.RecordIncident("identity %d got a wrong reply from %s during set-up", source.Identity, service.Name)
+		}
+		conn = result.conn
+		return result.err
+	})
+	return conn, err
+}
+
+// runRevoked keeps dialing before and after the device's revocation.
+func (d *Devices) runRevoked(ctx context.Context, revoked *device) {
+	service := &d.child.Plan.Services[plan.RevokedService]
+	d.repeatUntilEnd(ctx, revoked, revokedDialPeriod, func(start time.Duration) {
+		next := arrival{start: start, device: revoked, service: service, access: history.AccessRevoked, client: revoked.acquire()}
+		d.operations.Go(func() { d.connect(ctx, &next) })
+	})
+}
