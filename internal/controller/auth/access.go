@@ -89,17 +89,35 @@ func DecodeAccess(message *wirev1.Access) Access {
 	}
 }
 
-// IsRevoked reports whether access must end. A controller that is behind
-// access.Index denies only blocked identities. ingress is 0 if unknown. The
-// caller checks a terminator that the egress hosts.
-func (s *State) IsRevoked(access *Access, ingress, egress ids.Router) bool {
-	if s.Blocks.Contains(access.Identity) || s.Blocks.Contains(access.Host) {
-		return true
+// Verdict is the result of checking an Access again.
+type Verdict uint8
+
+const (
+	// Allowed holds at the snapshot's index.
+	Allowed Verdict = iota
+	// Deferred means that the controller is behind the index that authorized the access.
+	Deferred
+	// Revoked means that the access must end.
+	Revoked
+)
+
+// CheckAccess judges access. ingress is 0 if unknown. The caller checks a
+// terminator that the egress hosts.
+func (s *State) CheckAccess(access *Access, ingress, egress ids.Router) Verdict {
+	switch {
+	case s.Blocks.Contains(access.Identity) || s.Blocks.Contains(access.Host):
+		return Revoked
+	case s.Snapshot.Index() < access.Index:
+		return Deferred
+	case s.isDenied(access, ingress, egress):
+		return Revoked
+	default:
+		return Allowed
 	}
+}
+
+func (s *State) isDenied(access *Access, ingress, egress ids.Router) bool {
 	snapshot := s.Snapshot
-	if snapshot.Index() < access.Index {
-		return false
-	}
 	if access.Identity == 0 && access.Host != 0 {
 		return !s.CanHost(access.Host, access.KeyPrefix, access.Service, egress)
 	}

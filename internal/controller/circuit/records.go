@@ -28,7 +28,7 @@ type record struct {
 	// hops is the path after the ingress. Table.longPaths holds a longer path.
 	hops     [inlineHopCount]ids.Router
 	hopCount uint8
-	revoked  bool
+	verdict  auth.Verdict
 }
 
 func (r *record) access() auth.Access {

@@ -40,8 +40,8 @@ type Info struct {
 	Path     []ids.Router
 }
 
-// RevocationCheck reports whether a circuit is no longer authorized.
-type RevocationCheck func(access auth.Access, egress ids.Router) bool
+// AccessCheck judges a circuit against current state.
+type AccessCheck func(access auth.Access, egress ids.Router) auth.Verdict
 
 // Table holds the circuits of one incarnation of one ingress. It is not safe for concurrent use.
 type Table struct {
@@ -50,8 +50,8 @@ type Table struct {
 	records     recordSet
 	// longPaths holds the hops that do not fit in a record, by sequence.
 	longPaths map[uint64][]ids.Router
-	// revokedCount is the number of records whose revoked flag is set.
-	revokedCount int
+	// pendingCount is the number of records whose verdict is not auth.Allowed.
+	pendingCount int
 }
 
 // NewTable returns an empty table.
@@ -75,9 +75,9 @@ func CheckPath(ingress ids.Router, path []uint32) error {
 }
 
 // Put records circuit, unless its record has a greater epoch. circuit.Path
-// must pass CheckPath. A revoked circuit is reported by every CollectRevoked
-// until it is released.
-func (t *Table) Put(circuit *Circuit, revoked bool) error {
+// must pass CheckPath. Unless verdict is auth.Allowed, every CollectRevoked
+// checks the circuit again.
+func (t *Table) Put(circuit *Circuit, verdict auth.Verdict) error {
 	entry := t.records.find(circuit.Sequence)
 	switch {
 	case entry != nil && entry.epoch > circuit.Epoch:
@@ -100,7 +100,7 @@ func (t *Table) Put(circuit *Circuit, revoked bool) error {
 	for i, router := range circuit.Path[1:] {
 		hops[i] = ids.Router(router)
 	}
-	t.setRevoked(entry, revoked)
+	t.setVerdict(entry, verdict)
 	return nil
 }
 
@@ -133,23 +133,23 @@ func (t *Table) ComputeDigest(belowEpoch ids.Epoch) uint64 {
 	return digest
 }
 
-// CollectRevoked applies isRevoked to the records in scope and to those that
-// were revoked earlier. It returns every revoked circuit, and how many are new.
-func (t *Table) CollectRevoked(scope *Scope, isRevoked RevocationCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
-	if scope.IsEmpty() && t.revokedCount == 0 {
+// CollectRevoked applies checkAccess to the records in scope and to the
+// pending ones. It returns every revoked circuit, and how many are new.
+func (t *Table) CollectRevoked(scope *Scope, checkAccess AccessCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
+	if scope.IsEmpty() && t.pendingCount == 0 {
 		return nil, 0
 	}
 	for i := range t.records.count {
 		entry := t.records.at(i)
-		if !entry.revoked && !scope.mayContain(entry) {
+		if entry.verdict == auth.Allowed && !scope.mayContain(entry) {
 			continue
 		}
 		egress := t.ingress
 		if hops := t.readHops(entry); len(hops) > 0 {
 			egress = hops[len(hops)-1]
 		}
-		wasRevoked := entry.revoked
-		if t.setRevoked(entry, isRevoked(entry.access(), egress)); entry.revoked {
+		wasRevoked := entry.verdict == auth.Revoked
+		if t.setVerdict(entry, checkAccess(entry.access(), egress)); entry.verdict == auth.Revoked {
 			revoked = append(revoked, &wirev1.CircuitEpoch{Sequence: entry.sequence, Epoch: uint64(entry.epoch)})
 			if !wasRevoked {
 				newCount++
@@ -185,17 +185,17 @@ func (t *Table) readHops(entry *record) []ids.Router {
 	return entry.hops[:entry.hopCount]
 }
 
-func (t *Table) setRevoked(entry *record, revoked bool) {
-	if entry.revoked {
-		t.revokedCount--
+func (t *Table) setVerdict(entry *record, verdict auth.Verdict) {
+	if entry.verdict != auth.Allowed {
+		t.pendingCount--
 	}
-	if entry.revoked = revoked; revoked {
-		t.revokedCount++
+	if entry.verdict = verdict; verdict != auth.Allowed {
+		t.pendingCount++
 	}
 }
 
 func (t *Table) remove(entry *record) {
-	t.setRevoked(entry, false)
+	t.setVerdict(entry, auth.Allowed)
 	if entry.hopCount > inlineHopCount {
 		delete(t.longPaths, entry.sequence)
 	}

@@ -61,12 +61,14 @@ func (c *connection) pushConfig() {
 	defer c.configMutex.Unlock()
 	g := c.gateway
 	state := g.authority.ReadState()
-	if c.ingress == nil || state.CheckLease(lease.Maintain) != nil {
+	if state.CheckLease(lease.Maintain) != nil {
+		// The status loop starts another round once the controller is ready.
+		g.configStale.Store(true)
 		return
 	}
 	plan := g.readPlan(state.Snapshot)
 	config := g.network.BuildRouterConfig(plan, c.id)
-	if config == nil {
+	if config == nil || c.ingress == nil {
 		return
 	}
 	config.Roots = g.authority.ListRoots(state.Snapshot)

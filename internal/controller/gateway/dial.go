@@ -68,7 +68,7 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest) (*
 		},
 		Path: route.Primary.Routers(),
 	}
-	if err := c.ingress.table.Put(&opened, false); err != nil {
+	if err := c.ingress.table.Put(&opened, auth.Allowed); err != nil {
 		return nil, err
 	}
 	paths := []*wirev1.Path{{Routers: route.Primary.Routers()}, {Routers: route.Backup.Routers()}}

@@ -20,12 +20,15 @@ const (
 	revokeInterval = time.Second
 )
 
-// newRevocationCheck judges circuits of ingress, which is 0 if unknown.
-func (g *Gateway) newRevocationCheck(state *auth.State, ingress ids.Router) circuit.RevocationCheck {
+// newAccessCheck judges circuits of ingress, which is 0 if unknown.
+func (g *Gateway) newAccessCheck(state *auth.State, ingress ids.Router) circuit.AccessCheck {
 	plan := g.readPlan(state.Snapshot)
-	return func(access auth.Access, egress ids.Router) bool {
-		return state.IsRevoked(&access, ingress, egress) ||
-			access.Host == 0 && state.Snapshot.Index() >= access.Index && !plan.HostsService(egress, access.Service)
+	return func(access auth.Access, egress ids.Router) auth.Verdict {
+		verdict := state.CheckAccess(&access, ingress, egress)
+		if verdict == auth.Allowed && access.Host == 0 && !plan.HostsService(egress, access.Service) {
+			return auth.Revoked
+		}
+		return verdict
 	}
 }
 
@@ -33,10 +36,10 @@ func (g *Gateway) revalidateAccesses(state *auth.State, egress ids.Router, reval
 	if err := state.CheckLease(lease.Maintain); err != nil {
 		return nil, err
 	}
-	isRevoked := g.newRevocationCheck(state, 0)
+	checkAccess := g.newAccessCheck(state, 0)
 	reply := &wirev1.RevalidateReply{Index: state.Snapshot.Index()}
 	for i, access := range revalidate.Accesses {
-		if isRevoked(auth.DecodeAccess(access), egress) {
+		if checkAccess(auth.DecodeAccess(access), egress) == auth.Revoked {
 			reply.Denied = append(reply.Denied, uint32(i))
 		}
 	}
@@ -96,7 +99,7 @@ func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) {
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
 	state := g.authority.ReadState()
-	revoked, newCount := router.table.CollectRevoked(scope, g.newRevocationCheck(&state, router.id))
+	revoked, newCount := router.table.CollectRevoked(scope, g.newAccessCheck(&state, router.id))
 	if newCount > 0 {
 		g.countRevocations(state.Snapshot.Router(router.id).GetName(), newCount, state.Snapshot.Index())
 	}

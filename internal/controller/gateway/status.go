@@ -23,11 +23,10 @@ func (g *Gateway) runStatusLoop() {
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	var previousTick clock.Instant
-	wasReady := false
 	for {
 		now, state := clock.ReadProcessClock(), g.authority.ReadState()
-		if state.Status.Ready && !wasReady {
-			g.invalidateConfigs()
+		if state.Status.Ready && g.configStale.Load() {
+			g.configTrigger.signal()
 		}
 		g.beacon.Store(g.authority.SignBeacon(&state))
 		status := g.buildStatus(&state)
@@ -37,7 +36,7 @@ func (g *Gateway) runStatusLoop() {
 			conn.checkAuthentication()
 		}
 		g.dropExpiredIngresses(now)
-		previousTick, wasReady = now, state.Status.Ready
+		previousTick = now
 		select {
 		case <-ticker.C:
 		case <-g.ctx.Done():

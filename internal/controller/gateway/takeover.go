@@ -92,16 +92,16 @@ func (c *connection) sealRerouteTicket(state *auth.State, entry *wirev1.Reroute,
 
 // adoption authorizes and records one batch of circuits.
 type adoption struct {
-	conn      *connection
-	state     *auth.State
-	isRevoked circuit.RevocationCheck
+	conn        *connection
+	state       *auth.State
+	checkAccess circuit.AccessCheck
 	// initialLength is the size of the table before the batch.
 	initialLength int
 	revoked       []*wirev1.CircuitEpoch
 }
 
 func (c *connection) startAdoption(state *auth.State) adoption {
-	return adoption{conn: c, state: state, isRevoked: c.gateway.newRevocationCheck(state, c.id), initialLength: c.ingress.table.Len()}
+	return adoption{conn: c, state: state, checkAccess: c.gateway.newAccessCheck(state, c.id), initialLength: c.ingress.table.Len()}
 }
 
 func (a *adoption) adoptCircuit(delegated *wirev1.CircuitRecord) (authorized bool, err error) {
@@ -112,14 +112,14 @@ func (a *adoption) adoptCircuit(delegated *wirev1.CircuitRecord) (authorized boo
 	if adopted.Access.Identity == 0 {
 		return false, apierror.New(apierror.InvalidArgument, "the circuit with sequence=%d has no identity_id", adopted.Sequence)
 	}
-	revoked := a.isRevoked(adopted.Access, ids.Router(adopted.Path[len(adopted.Path)-1]))
-	if revoked {
+	verdict := a.checkAccess(adopted.Access, ids.Router(adopted.Path[len(adopted.Path)-1]))
+	if verdict == auth.Revoked {
 		a.revoked = append(a.revoked, &wirev1.CircuitEpoch{Sequence: delegated.Sequence, Epoch: delegated.Epoch})
 	} else {
 		// The next sweep must know which snapshot last allowed the circuit.
 		adopted.Access.Index = max(adopted.Access.Index, a.state.Snapshot.Index())
 	}
-	return !revoked, a.conn.ingress.table.Put(&adopted, revoked)
+	return verdict != auth.Revoked, a.conn.ingress.table.Put(&adopted, verdict)
 }
 
 // finish accounts for the batch, and returns nil if it revoked nothing.

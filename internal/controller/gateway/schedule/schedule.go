@@ -98,17 +98,19 @@ type classState struct {
 	lanes queue[*Lane]
 	// virtualTime is the worker time that the class has used, divided by its weight.
 	virtualTime time.Duration
-	// backloggedAt is when lanes last became non-empty.
+	queuedCount int
+	// backloggedAt is when queuedCount last rose from 0.
 	backloggedAt clock.Instant
 }
 
 func (c *classState) isCongested(now clock.Instant) bool {
-	return c.lanes.length > 0 && now.Sub(c.backloggedAt) > congestionInterval
+	return c.queuedCount > 0 && now.Sub(c.backloggedAt) > congestionInterval
 }
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	workers sync.WaitGroup
+	workers   sync.WaitGroup
+	readClock func() clock.Instant
 
 	// mutex is a leaf: no Task method runs under it.
 	mutex         sync.Mutex
@@ -116,13 +118,12 @@ type Scheduler struct {
 	laneDrained   sync.Cond
 	classes       [classCount]classState
 	virtualTime   time.Duration
-	queuedCount   int
 	closed        bool
 }
 
 // New starts workerCount workers.
 func New(workerCount int) *Scheduler {
-	s := &Scheduler{}
+	s := &Scheduler{readClock: clock.ReadProcessClock}
 	s.laneScheduled.L, s.laneDrained.L = &s.mutex, &s.mutex
 	for range workerCount {
 		s.workers.Go(s.runWorker)
@@ -144,7 +145,11 @@ func (s *Scheduler) Close() {
 func (s *Scheduler) QueuedCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.queuedCount
+	count := 0
+	for i := range s.classes {
+		count += s.classes[i].queuedCount
+	}
+	return count
 }
 
 // Submit queues request on lane, or refuses it at once.
@@ -164,13 +169,14 @@ func (l *Lane) isFull() bool { return l.requests.length >= maxLaneLength || l.si
 func (s *Scheduler) enqueue(lane *Lane, request Request) (refusalReason string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	class := &s.classes[request.Class]
 	if request.Required {
 		for lane.isFull() && !s.closed {
 			s.laneDrained.Wait()
 		}
 	} else {
 		identityLimit := maxIdentityLength
-		if s.classes[request.Class].isCongested(request.ArrivedAt) {
+		if class.isCongested(request.ArrivedAt) {
 			identityLimit = congestedTurnCount * classes[request.Class].turnLength
 		}
 		identityLength := &lane.identityLengths[request.Identity%identityBucketCount]
@@ -184,15 +190,17 @@ func (s *Scheduler) enqueue(lane *Lane, request Request) (refusalReason string) 
 	}
 	lane.requests.push(request)
 	lane.size += request.Size
-	s.queuedCount++
+	if class.queuedCount++; class.queuedCount == 1 {
+		class.backloggedAt = request.ArrivedAt
+	}
 	if !lane.scheduled {
-		s.scheduleLane(lane, request.ArrivedAt)
+		s.scheduleLane(lane)
 	}
 	return ""
 }
 
 // scheduleLane queues lane, if it has tasks, in the class of its first one.
-func (s *Scheduler) scheduleLane(lane *Lane, now clock.Instant) {
+func (s *Scheduler) scheduleLane(lane *Lane) {
 	if lane.scheduled = lane.requests.length > 0; !lane.scheduled {
 		return
 	}
@@ -200,7 +208,6 @@ func (s *Scheduler) scheduleLane(lane *Lane, now clock.Instant) {
 	if class.lanes.length == 0 {
 		// An idle class saves up no share.
 		class.virtualTime = max(class.virtualTime, s.virtualTime)
-		class.backloggedAt = now
 	}
 	class.lanes.push(lane)
 	s.laneScheduled.Signal()
@@ -216,28 +223,36 @@ type turn struct {
 
 func (s *Scheduler) runWorker() {
 	var current turn
-	for s.advanceTurn(&current) {
-		for _, task := range current.expired {
-			task.Refuse(NewOverloadError("the request timed out in the queue"))
-		}
-		for _, task := range current.accepted {
-			task.Run()
-		}
-		clear(current.expired)
-		clear(current.accepted)
-		s.finishTurn(&current)
-		// The goroutines that write this turn's replies wait behind this one.
+	for s.runTurn(&current) {
+		// The goroutines that write the turn's replies wait behind this one.
 		runtime.Gosched()
 	}
 }
 
+// runTurn reuses the buffers of current. It returns false once s is closed.
+func (s *Scheduler) runTurn(current *turn) bool {
+	if !s.advanceTurn(current) {
+		return false
+	}
+	for _, task := range current.expired {
+		task.Refuse(NewOverloadError("the request timed out in the queue"))
+	}
+	for _, task := range current.accepted {
+		task.Run()
+	}
+	clear(current.expired)
+	clear(current.accepted)
+	s.finishTurn(current)
+	return true
+}
+
 func (s *Scheduler) finishTurn(finished *turn) {
-	now := clock.ReadProcessClock()
+	now := s.readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.classes[finished.class].virtualTime += now.Sub(finished.startedAt) / time.Duration(classes[finished.class].weight)
 	if finished.lane.Ordered {
-		s.scheduleLane(finished.lane, now)
+		s.scheduleLane(finished.lane)
 	}
 }
 
@@ -252,7 +267,7 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 	if s.closed {
 		return false
 	}
-	now := clock.ReadProcessClock()
+	now := s.readClock()
 	timeout := burstTimeout
 	if class.isCongested(now) {
 		timeout = congestedTimeout
@@ -266,7 +281,7 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 	for lane.requests.length > 0 && lane.requests.peek().Class == next.class && len(next.accepted) < classes[next.class].turnLength {
 		request := lane.requests.pop()
 		lane.size -= request.Size
-		s.queuedCount--
+		class.queuedCount--
 		if !request.Required {
 			lane.identityLengths[request.Identity%identityBucketCount]--
 		}
@@ -277,7 +292,7 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 		}
 	}
 	if !lane.Ordered {
-		s.scheduleLane(lane, now)
+		s.scheduleLane(lane)
 	}
 	return true
 }

@@ -1,0 +1,154 @@
+package schedule
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+type testTask struct {
+	run    func()
+	refuse func(error)
+}
+
+func (t testTask) Run()             { t.run() }
+func (t testTask) Refuse(err error) { t.refuse(err) }
+
+// source counts the outcomes of one lane's or one identity's requests.
+type source struct {
+	lane                *Lane
+	class               Class
+	identity            uint32
+	cost                time.Duration
+	runCount, shedCount int
+	required            bool
+	lastRefusal         error
+}
+
+// simulation drives one worker on a simulated clock.
+type simulation struct {
+	scheduler *Scheduler
+	now       clock.Instant
+	turn      turn
+}
+
+func newSimulation() *simulation {
+	sim := &simulation{scheduler: New(0)}
+	sim.scheduler.readClock = func() clock.Instant { return sim.now }
+	return sim
+}
+
+func (sim *simulation) submit(from *source, count int) {
+	for range count {
+		task := testTask{
+			run:    func() { from.runCount++; sim.now = sim.now.Add(from.cost) },
+			refuse: func(err error) { from.shedCount++; from.lastRefusal = err },
+		}
+		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Identity: from.identity, Required: from.required, ArrivedAt: sim.now})
+	}
+}
+
+// runFor calls offer once for each simulated millisecond.
+func (sim *simulation) runFor(duration time.Duration, offer func()) {
+	for tick, end := sim.now, sim.now.Add(duration); tick < end; {
+		offer()
+		tick = tick.Add(time.Millisecond)
+		for sim.now < tick && sim.scheduler.QueuedCount() > 0 {
+			sim.scheduler.runTurn(&sim.turn)
+		}
+		sim.now = max(sim.now, tick)
+	}
+}
+
+func TestOverloadedClassesGetTheirShares(t *testing.T) {
+	sim := newSimulation()
+	sources := map[Class]*source{}
+	totalWeight := 0
+	for class := range classCount {
+		sources[class] = &source{lane: &Lane{}, class: class, cost: 20 * time.Microsecond * time.Duration(class+1)}
+		totalWeight += classes[class].weight
+	}
+	const duration = 5 * time.Second
+	sim.runFor(duration, func() {
+		for class := range classCount {
+			for identity := range uint32(50) {
+				sources[class].identity = identity
+				sim.submit(sources[class], 1)
+			}
+		}
+	})
+	for class, from := range sources {
+		used, expected := time.Duration(from.runCount)*from.cost, duration*time.Duration(classes[class].weight)/time.Duration(totalWeight)
+		if used < expected*9/10 {
+			t.Errorf("class %d used %s, expected about %s", class, used, expected)
+		}
+		if coded, _ := errors.AsType[*apierror.Error](from.lastRefusal); coded == nil || coded.Code != apierror.Overloaded || coded.RetryAfter < minRetryDelay {
+			t.Errorf("class %d: refusal = %v, expected OVERLOADED with a retry delay", class, from.lastRefusal)
+		}
+	}
+}
+
+func TestNoisySourcesShedOnlyThemselves(t *testing.T) {
+	sim, sharedLane := newSimulation(), &Lane{}
+	const cost = 100 * time.Microsecond
+	noisyIdentity := &source{lane: sharedLane, class: Login, identity: 1, cost: cost}
+	quietIdentity := &source{lane: sharedLane, class: Login, identity: 2, cost: cost}
+	noisyRouter := &source{lane: &Lane{}, class: Login, cost: cost}
+	quietRouter := &source{lane: &Lane{}, class: Login, cost: cost}
+	flood := func() {
+		sim.submit(noisyIdentity, 30)
+		for identity := range uint32(30) {
+			noisyRouter.identity = identity
+			sim.submit(noisyRouter, 1)
+		}
+	}
+	sim.runFor(time.Second, flood)
+	sim.runFor(time.Second, func() {
+		flood()
+		sim.submit(quietIdentity, 1)
+		sim.submit(quietRouter, 1)
+	})
+	if quietIdentity.shedCount+quietRouter.shedCount > 0 || noisyIdentity.shedCount == 0 || noisyRouter.shedCount == 0 {
+		t.Errorf("shed counts: quiet identity %d, quiet router %d, noisy identity %d, noisy router %d",
+			quietIdentity.shedCount, quietRouter.shedCount, noisyIdentity.shedCount, noisyRouter.shedCount)
+	}
+	sim.runFor(100*time.Millisecond, func() {})
+	if count := sim.scheduler.QueuedCount(); count != 0 {
+		t.Errorf("100 ms after the overload, queued count = %d, expected 0", count)
+	}
+}
+
+func TestBurstIsAbsorbedAndRequiredTasksNeverExpire(t *testing.T) {
+	sim := newSimulation()
+	burst := &source{lane: &Lane{}, class: Login, cost: 200 * time.Microsecond}
+	sim.submit(burst, 1000)
+	sim.runFor(time.Second, func() {})
+	required := &source{lane: &Lane{Ordered: true}, class: Reroute, cost: 10 * time.Millisecond, required: true}
+	sim.submit(required, 300)
+	sim.runFor(4*time.Second, func() {})
+	if burst.runCount != 1000 || required.runCount != 300 {
+		t.Errorf("run counts: burst %d of 1000, required %d of 300", burst.runCount, required.runCount)
+	}
+}
+
+func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
+	scheduler, lane := New(4), &Lane{Ordered: true}
+	defer scheduler.Close()
+	// The count exceeds maxLaneLength, so the submitter may have to wait.
+	const taskCount = 5 * maxLaneLength
+	next, done := 0, make(chan struct{})
+	for i := range taskCount {
+		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(classCount)), Required: true, Task: testTask{run: func() {
+			if next != i {
+				t.Errorf("task %d ran at position %d", i, next)
+			}
+			if next++; next == taskCount {
+				close(done)
+			}
+		}}})
+	}
+	<-done
+}
