@@ -1,0 +1,49 @@
+# Build without publishing: goreleaser release --snapshot --clean
+version: 2
+project_name: holdfast
+
+before:
+  hooks:
+    - sh -c 'mkdir -p out/completions && for shell in bash zsh fish; do go run ./cmd/holdfast completion $shell > out/completions/holdfast.$shell || exit 1; done'
+
+builds:
+  - main: ./cmd/holdfast
+    env: [CGO_ENABLED=0]
+    flags: [-trimpath]
+    ldflags: ["-s -w -X github.com/wirrin-logistics/holdfast/internal/cli.releaseVersion={{ .Version }}"]
+    goos: [linux, darwin]
+    goarch: [amd64, arm64]
+    mod_timestamp: "{{ .CommitTimestamp }}"
+
+archives:
+  - formats: [tar.gz]
+    files: [LICENSE, docs/*.md, deploy/systemd/*]
+
+nfpms:
+  - formats: [deb, rpm]
+    file_name_template: "{{ .ConventionalFileName }}"
+    description: Private overlay network whose control plane survives losing quorum
+    homepage: https://github.com/wirrin-logistics/holdfast
+    maintainer: Wirrin Logistics
+    license: Apache-2.0
+    section: net
+    contents:
+      - {src: deploy/systemd/*, dst: /usr/lib/systemd/system/}
+      - {dst: /etc/holdfast, type: dir}
+      - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
+      - {src: LICENSE, dst: /usr/share/doc/holdfast/copyright}
+      - {src: out/completions/holdfast.bash, dst: /usr/share/bash-completion/completions/holdfast}
+      - {src: out/completions/holdfast.fish, dst: /usr/share/fish/vendor_completions.d/holdfast.fish}
+      - {src: out/completions/holdfast.zsh, dst: /usr/share/zsh/vendor-completions/_holdfast, packager: deb}
+      - {src: out/completions/holdfast.zsh, dst: /usr/share/zsh/site-functions/_holdfast, packager: rpm}
+    scripts:
+      postinstall: deploy/package/postinstall.sh
+      preremove: deploy/package/preremove.sh
+    overrides:
+      deb:
+        dependencies: [passwd]
+      rpm:
+        dependencies: [shadow-utils]
+
+changelog:
+  disable: true

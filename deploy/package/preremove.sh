@@ -1,0 +1,8 @@
+#!/bin/sh
+# Keys and data in /var/lib/holdfast are never deleted.
+set -e
+# The argument is "remove" (deb) or 0 (rpm) unless this is an upgrade.
+if [ -d /run/systemd/system ] && { [ "$1" = remove ] || [ "$1" = 0 ]; }; then
+	systemctl disable --now holdfast-controller.service holdfast-router.service
+	systemctl stop 'holdfast-tunnel@*.service'
+fi
