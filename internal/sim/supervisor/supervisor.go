@@ -63,7 +63,7 @@ func Run(ctx context.Context, options Options) error {
 	s.abort(nil)
 	s.tasks.Wait()
 	if err = errors.Join(err, s.stopChildren()); err != nil {
-		s.recordIncident("%v", err)
+		history.Append(s.recorder, history.Incident{At: s.Now(), Description: err.Error()})
 	}
 	return errors.Join(err, s.recorder.Close())
 }

@@ -1,0 +1,126 @@
+package command
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/sim/check"
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+	"github.com/wirrin-logistics/holdfast/internal/sim/report"
+)
+
+const smallFire = "testdata/small-fire.yaml"
+
+// TestMain lets a supervisor start the test binary as its children.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == childCommandName {
+		os.Exit(Execute(os.Args[1:], os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+func executeCommand(arguments ...string) (exitCode int, output string) {
+	var buffer bytes.Buffer
+	exitCode = Execute(arguments, &buffer, &buffer)
+	return exitCode, buffer.String()
+}
+
+// verifySmallFire checks what holds on any machine. A busy one may void the run.
+func verifySmallFire(t *testing.T, directory string, exitCode int) {
+	t.Helper()
+	recorded, err := history.Load(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(recorded.Incidents) > 0 || len(recorded.Truncated) > 0 || recorded.FileCount != recorded.Runs[0].FileCount {
+		t.Fatalf("incidents = %v, truncated = %v, file count = %d of %d", recorded.Incidents, recorded.Truncated, recorded.FileCount, recorded.Runs[0].FileCount)
+	}
+	isDuringFire := func(start time.Duration) bool { return start > 3*time.Second && start < 8*time.Second }
+	for description, holds := range map[string]bool{
+		"a connect succeeds without quorum": slices.ContainsFunc(recorded.Connects, func(c history.Connect) bool { return isDuringFire(c.Start) && c.Code == 0 }),
+		"no reply is wrong":                 !slices.ContainsFunc(recorded.Connects, func(c history.Connect) bool { return c.WrongReply }),
+		"a forbidden dial is denied":        slices.ContainsFunc(recorded.Connects, func(c history.Connect) bool { return c.Code == apierror.PermissionDenied }),
+		"a write is refused without quorum": slices.ContainsFunc(recorded.Writes, func(w history.Write) bool { return isDuringFire(w.Start) && w.Code == apierror.NoQuorum }),
+		"the restarted router replies":      len(recorded.RouterRestarts) == 1 && recorded.RouterRestarts[0].Replied,
+		"every fault is recorded once":      len(recorded.Faults) == 3,
+		"every probe ends intact": len(recorded.Streams) == 10 &&
+			!slices.ContainsFunc(recorded.Streams, func(s history.Stream) bool { return s.Code != 0 || s.MessageCount == 0 }),
+	} {
+		if !holds {
+			t.Errorf("expected that %s", description)
+		}
+	}
+	content, err := os.ReadFile(filepath.Join(directory, "report.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var result report.Report
+	if err := json.Unmarshal(content, &result); err != nil {
+		t.Fatal(err)
+	}
+	if status := result.Checks[1].Status; status != check.Pass {
+		t.Errorf("P2 = %s, expected pass", status)
+	}
+	if (exitCode == 0) != result.Passed() {
+		t.Errorf("exit code = %d, and the verdict is %s", exitCode, result.Verdict())
+	}
+}
+
+func TestRun(t *testing.T) {
+	directory := t.TempDir()
+	exitCode, output := executeCommand("run", smallFire, "--output", directory, "--setup-timeout", "2m")
+	t.Log(output)
+	verifySmallFire(t, directory, exitCode)
+	if exitCode, output := executeCommand("run", smallFire, "--output", directory); exitCode != exitUsage || !strings.Contains(output, "already holds a run") {
+		t.Errorf("a second run into the same directory gave exit code %d: %s", exitCode, output)
+	}
+}
+
+func TestWorkersAgreeWithoutCoordination(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the workers' start time leaves 15 s for set-up")
+	}
+	directory, host := t.TempDir(), drawLoopbackAddress()
+	start := time.Now().Add(15 * time.Second).Format(time.RFC3339)
+	var workers sync.WaitGroup
+	for shard := range 2 {
+		workers.Go(func() {
+			exitCode, output := executeCommand("worker", smallFire, "--shard", fmt.Sprintf("%d/2", shard), "--start-at", start, "--by-region",
+				"--hosts", host+","+host, "--listen", host, "--output", filepath.Join(directory, fmt.Sprint(shard)))
+			if exitCode != 0 {
+				t.Errorf("shard %d gave exit code %d: %s", shard, exitCode, output)
+			}
+		})
+	}
+	workers.Wait()
+	exitCode, output := executeCommand("report", directory)
+	t.Log(output)
+	verifySmallFire(t, directory, exitCode)
+}
+
+func TestInvalidInputIsRefused(t *testing.T) {
+	start := time.Now().Add(time.Minute).Format(time.RFC3339)
+	worker := []string{"worker", smallFire, "--output", t.TempDir(), "--listen", "127.0.0.1", "--hosts", "127.0.0.1"}
+	for expected, arguments := range map[string][]string{
+		`"output" not set`:    {"run", smallFire},
+		"no such file":        {"plan", "testdata/absent.yaml"},
+		"scale=0":             {"plan", smallFire, "--scale", "0"},
+		"must be I/N":         append(slices.Clip(worker), "--shard", "1/1", "--start-at", start),
+		"within the next":     append(slices.Clip(worker), "--shard", "0/1", "--start-at", "1"),
+		"each of 2 shards":    append(slices.Clip(worker), "--shard", "0/2", "--start-at", start),
+		"must be at least 4 ": {"plan", smallFire, "--shards", "3", "--dedicated-controllers"},
+	} {
+		if exitCode, output := executeCommand(arguments...); exitCode != exitUsage || !strings.Contains(output, expected) {
+			t.Errorf("%v: exit code = %d, output = %q, expected %d and %q", arguments, exitCode, output, exitUsage, expected)
+		}
+	}
+}
