@@ -30,7 +30,7 @@ func Export(writer io.Writer, objects []*apiv1.Object) error {
 		message := body.ProtoReflect()
 		document := encodeMessage(message, unexportedFields)
 		document.Content = slices.Insert(document.Content, 0, encodeString("kind"), encodeString(string(message.Descriptor().Name())))
-		buffered.WriteString("---\n")
+		fmt.Fprintln(buffered, "---")
 		if err := writeYAML(buffered, document); err != nil {
 			return err
 		}

@@ -99,7 +99,7 @@ func TestErrorsNameFileAndLine(t *testing.T) {
 	const service, policy = "kind: Service\nname: a\n", "kind: Policy\nname: p\naction: dial\n"
 	aliases := "- {kind: Policy, services: {names: &x [" + strings.Repeat("a,", 3000) + "]}}\n" + strings.Repeat("- {kind: Policy, services: {names: *x}}\n", 1000)
 	for name, testCase := range map[string]struct{ text, expected string }{
-		"unknown field":    {service + "atributes: [b]", `f.json:3: unknown field "atributes"`},
+		"unknown field":    {service + "labels: [b]", `f.json:3: unknown field "labels"`},
 		"assigned field":   {service + "id: 4", `:3: unknown field "id"`},
 		"nested field":     {policy + "identities:\n  anyof: [a]", `:5: unknown field "anyof"`},
 		"unknown kind":     {service + "---\nname: b\nkind: Servce", `:5: unknown kind "Servce"`},

@@ -1,26 +1,49 @@
 package store
 
 import (
-	"strings"
+	"hash/maphash"
+	"slices"
+	"unique"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 )
 
+const attributeBucketCount = 1 << 16
+
+var attributeSeed = maphash.MakeSeed()
+
 // attributeSets interns the attribute lists of identities. ID 0 is the empty
-// list. The IDs are local to one process and appear in no snapshot stream.
+// list. IDs and hashes are local to one process and appear in no snapshot stream.
 type attributeSets struct {
 	sets            persistent.Vector[*attributeSet]
 	referenceCounts persistent.Vector[uint32]
-	keys            persistent.NameIndex
-	lastID          uint32
+	// buckets is a hash table whose slices are immutable.
+	buckets persistent.Vector[*[]bucketEntry]
+	lastID  uint32
 }
 
 type attributeSet struct {
-	key        string
 	attributes []string
+	// inline backs a short list, which saves each access decision a cache miss.
+	inline [4]string
 }
 
-func (a *attributeSets) findKey(id uint32) string { return a.sets.Get(id).key }
+type bucketEntry struct{ hash, id uint32 }
+
+func hashAttributes(attributes []string) uint32 {
+	var hash uint64
+	for _, attribute := range attributes {
+		hash += maphash.String(attributeSeed, attribute)
+	}
+	return uint32(hash)
+}
+
+func (a *attributeSets) findBucket(hash uint32) []bucketEntry {
+	if bucket := a.buckets.Get(hash % attributeBucketCount); bucket != nil {
+		return *bucket
+	}
+	return nil
+}
 
 func (a *attributeSets) findAttributes(id uint32) []string {
 	if id == 0 {
@@ -34,16 +57,24 @@ func (a *attributeSets) acquire(owner persistent.Owner, attributes []string) uin
 	if len(attributes) == 0 {
 		return 0
 	}
-	key := strings.Join(attributes, " ")
-	id := a.keys.Find(key, a.findKey)
-	if id == 0 {
-		a.lastID++
-		id = a.lastID
-		a.sets.Set(owner, id, &attributeSet{key, strings.Split(key, " ")})
-		a.keys.Insert(owner, key, id, a.findKey)
+	hash := hashAttributes(attributes)
+	for _, entry := range a.findBucket(hash) {
+		if entry.hash == hash && slices.Equal(a.findAttributes(entry.id), attributes) {
+			a.referenceCounts.Set(owner, entry.id, a.referenceCounts.Get(entry.id)+1)
+			return entry.id
+		}
 	}
-	a.referenceCounts.Set(owner, id, a.referenceCounts.Get(id)+1)
-	return id
+	set := &attributeSet{}
+	set.attributes = set.inline[:0]
+	for _, attribute := range attributes {
+		set.attributes = append(set.attributes, unique.Make(attribute).Value())
+	}
+	set.attributes = slices.Clip(set.attributes)
+	a.lastID++
+	a.sets.Set(owner, a.lastID, set)
+	a.referenceCounts.Set(owner, a.lastID, 1)
+	a.buckets.Set(owner, hash%attributeBucketCount, new(slices.Concat(a.findBucket(hash), []bucketEntry{{hash, a.lastID}})))
+	return a.lastID
 }
 
 func (a *attributeSets) release(owner persistent.Owner, id uint32) {
@@ -53,7 +84,9 @@ func (a *attributeSets) release(owner persistent.Owner, id uint32) {
 	remaining := a.referenceCounts.Get(id) - 1
 	a.referenceCounts.Set(owner, id, remaining)
 	if remaining == 0 {
-		a.keys.Delete(owner, a.findKey(id), a.findKey)
+		hash := hashAttributes(a.findAttributes(id))
+		bucket := slices.DeleteFunc(slices.Clone(a.findBucket(hash)), func(entry bucketEntry) bool { return entry.id == id })
+		a.buckets.Set(owner, hash%attributeBucketCount, &bucket)
 		a.sets.Set(owner, id, nil)
 	}
 }

@@ -91,7 +91,9 @@ func BenchmarkStore(b *testing.B) {
 			}
 			b.Run("WriteTo", func(b *testing.B) {
 				for b.Loop() {
-					f.WriteTo(io.Discard)
+					if _, err := f.WriteTo(io.Discard); err != nil {
+						b.Fatal(err)
+					}
 				}
 			})
 			b.Run("ReadSnapshot", func(b *testing.B) {

@@ -14,8 +14,9 @@ import (
 )
 
 // A snapshot stream is streamMagic, then a frame for the SnapshotHeader and one
-// for each Object, in dependency order and then ID order. A frame is a uvarint
-// length, the message and its CRC-32C. Equal states give equal streams.
+// for each Object, in dependency order and then name order, which rebuilds the
+// name index sequentially. A frame is a uvarint length, the message and its
+// CRC-32C. Equal states give equal streams.
 const (
 	// The last byte is the format version.
 	streamMagic      = "holdfast-store\x00\x01"
@@ -38,23 +39,24 @@ func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
 		header.ObjectCount += uint64(s.Count(kind))
 	}
 	buffer := appendFrame([]byte(streamMagic), header)
-	flush := func() error {
-		written, err := writer.Write(buffer)
+	flush := func() {
+		var written int
+		written, err = writer.Write(buffer)
 		byteCount, buffer = byteCount+int64(written), buffer[:0]
-		return err
 	}
 	for _, kind := range dependencyOrder {
 		table := s.findTable(kind)
-		for id := range table.allIDs() {
-			if len(buffer) >= streamBufferSize {
-				if err := flush(); err != nil {
-					return byteCount, err
-				}
+		table.nameIndex().Ascend("", table.findName, func(id uint32) bool {
+			if buffer = appendFrame(buffer, table.findObject(id)); len(buffer) >= streamBufferSize {
+				flush()
 			}
-			buffer = appendFrame(buffer, table.findObject(id))
+			return err == nil
+		})
+		if err != nil {
+			return byteCount, err
 		}
 	}
-	err = flush()
+	flush()
 	return byteCount, err
 }
 

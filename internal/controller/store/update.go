@@ -81,7 +81,8 @@ func (e *edit) redeemToken(token *apiv1.EnrollmentToken, request *apiv1.Enroll) 
 		return apierror.New(apierror.Unauthenticated, "the enrollment token's %s was deleted", KindName(token.TargetKind))
 	}
 	currentKey := keepIfEmpty(target.GetIdentity().GetPublicKey(), target.GetRouter().GetPublicKey())
-	if len(token.RedeemedKey) > 0 && !(slices.Equal(token.RedeemedKey, request.PublicKey) && slices.Equal(currentKey, request.PublicKey)) {
+	isRetry := slices.Equal(token.RedeemedKey, request.PublicKey) && slices.Equal(currentKey, request.PublicKey)
+	if len(token.RedeemedKey) > 0 && !isRetry {
 		return apierror.New(apierror.Unauthenticated, "the enrollment token was already used")
 	}
 	token.RedeemedKey = request.PublicKey

@@ -14,7 +14,7 @@ const (
 // NameLookup returns the name of an ID that the index holds.
 type NameLookup func(id uint32) string
 
-// NameIndex is a B+ tree of IDs in name order. Leaves hold IDs only, so an entry
+// NameIndex is a B+ tree of IDs in name order. Entries hold no pointer, so an entry
 // costs the garbage collector nothing. Deletion drops empty nodes and never merges.
 type NameIndex struct {
 	root *nameNode
@@ -24,7 +24,7 @@ type NameIndex struct {
 // is at least separators[i-1] and less than separators[i].
 type nameNode struct {
 	owner      Owner
-	ids        []uint32
+	leaf       nameLeaf
 	separators []string
 	children   []*nameNode
 }
@@ -33,16 +33,11 @@ func (n *nameNode) findChild(name string) int {
 	return sort.Search(len(n.separators), func(i int) bool { return n.separators[i] > name })
 }
 
-// findOffset returns the offset of the first ID whose name is at least name.
-func (n *nameNode) findOffset(name string, lookup NameLookup) int {
-	return sort.Search(len(n.ids), func(i int) bool { return lookup(n.ids[i]) >= name })
-}
-
 func (n *nameNode) edit(owner Owner) *nameNode {
 	if n.owner == owner {
 		return n
 	}
-	return &nameNode{owner, slices.Clone(n.ids), slices.Clone(n.separators), slices.Clone(n.children)}
+	return &nameNode{owner, nameLeaf{n.leaf.prefix, slices.Clone(n.leaf.entries)}, slices.Clone(n.separators), slices.Clone(n.children)}
 }
 
 // Find returns the ID of name, or 0.
@@ -54,8 +49,8 @@ func (x *NameIndex) Find(name string, lookup NameLookup) uint32 {
 	for node.children != nil {
 		node = node.children[node.findChild(name)]
 	}
-	if offset := node.findOffset(name, lookup); offset < len(node.ids) && lookup(node.ids[offset]) == name {
-		return node.ids[offset]
+	if offset, found := node.leaf.search(name, lookup); found {
+		return node.leaf.entries[offset].id
 	}
 	return 0
 }
@@ -74,14 +69,14 @@ func (x *NameIndex) Insert(owner Owner, name string, id uint32, lookup NameLooku
 // insert returns a new right sibling if n overflows.
 func (n *nameNode) insert(name string, id uint32, lookup NameLookup) (separator string, sibling *nameNode) {
 	if n.children == nil {
-		n.ids = slices.Insert(n.ids, n.findOffset(name, lookup), id)
-		if len(n.ids) <= maxLeafIDs {
+		n.leaf.insert(name, id, lookup)
+		entries := n.leaf.entries
+		if len(entries) < maxLeafIDs {
 			return "", nil
 		}
-		middle := len(n.ids) / 2
-		sibling = &nameNode{owner: n.owner, ids: slices.Clone(n.ids[middle:])}
-		n.ids = slices.Clone(n.ids[:middle])
-		return strings.Clone(lookup(sibling.ids[0])), sibling
+		middle := len(entries) / 2
+		n.leaf = newLeaf(entries[:middle], lookup)
+		return strings.Clone(lookup(entries[middle].id)), &nameNode{owner: n.owner, leaf: newLeaf(entries[middle:], lookup)}
 	}
 	index := n.findChild(name)
 	n.children[index] = n.children[index].edit(n.owner)
@@ -110,9 +105,9 @@ func (x *NameIndex) Delete(owner Owner, name string, lookup NameLookup) {
 
 func (n *nameNode) remove(name string, lookup NameLookup) (isEmpty bool) {
 	if n.children == nil {
-		offset := n.findOffset(name, lookup)
-		n.ids = slices.Delete(n.ids, offset, offset+1)
-		return len(n.ids) == 0
+		offset, _ := n.leaf.search(name, lookup)
+		n.leaf.entries = slices.Delete(n.leaf.entries, offset, offset+1)
+		return len(n.leaf.entries) == 0
 	}
 	index := n.findChild(name)
 	n.children[index] = n.children[index].edit(n.owner)
@@ -137,8 +132,9 @@ func (x *NameIndex) Ascend(start string, lookup NameLookup, visit func(id uint32
 
 func (n *nameNode) ascend(start string, lookup NameLookup, visit func(id uint32) bool) bool {
 	if n.children == nil {
-		for _, id := range n.ids[n.findOffset(start, lookup):] {
-			if !visit(id) {
+		offset, _ := n.leaf.search(start, lookup)
+		for _, entry := range n.leaf.entries[offset:] {
+			if !visit(entry.id) {
 				return false
 			}
 		}

@@ -55,7 +55,11 @@ func TestEditsLeaveOlderVersionsIntact(t *testing.T) {
 		}
 		for range 40 * (100 - deletePercent) {
 			lastID += 1 + uint32(random.IntN(3)/2*random.IntN(300))
-			name := fmt.Sprint(random.Uint64())
+			// Names share prefixes of many lengths, and some are prefixes of others.
+			name := fmt.Sprint(random.IntN(10), "-scanner-"[:random.IntN(10)], random.Uint64()>>random.IntN(64))
+			if next.expected[name] != 0 {
+				continue
+			}
 			next.vector.Set(owner, lastID, name)
 			next.index.Insert(owner, name, lastID, next.vector.Get)
 			next.expected[name] = lastID
