@@ -52,18 +52,19 @@ type Server struct {
 func (s *Server) NewHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	options := s.buildOptions(maxRequestSize)
-	mux.Handle(apiv1connect.NewConfigServiceHandler(s, options))
-	mux.Handle(apiv1connect.NewRuntimeServiceHandler(s, options))
-	mux.Handle(apiv1connect.NewDeviceServiceHandler(s, options))
-	mux.Handle(apiv1connect.NewClusterServiceHandler(s, options))
+	mountService := func(path string, handler http.Handler) { mux.Handle(path, limitBody(handler, maxRequestSize)) }
+	mountService(apiv1connect.NewConfigServiceHandler(s, options))
+	mountService(apiv1connect.NewRuntimeServiceHandler(s, options))
+	mountService(apiv1connect.NewDeviceServiceHandler(s, options))
+	mountService(apiv1connect.NewClusterServiceHandler(s, options))
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
-	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, authorizeBeforeBody(applyHandler, func(ctx context.Context) error {
+	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, authorizeBeforeBody(limitBody(applyHandler, maxApplyRequestSize), func(ctx context.Context) error {
 		_, err := s.authorizeWrite(ctx)
 		return err
 	}))
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
-	mux.Handle(sharePath, authorizeBeforeBody(shareHandler, s.authorizeController))
+	mux.Handle(sharePath, authorizeBeforeBody(limitBody(shareHandler, maxShareRequestSize), s.authorizeController))
 
 	mux.HandleFunc("GET /healthz", s.serveHealth)
 	mux.HandleFunc("GET /.well-known/jwks.json", s.serveJWKS)
@@ -100,6 +101,12 @@ func encodeError(err error) error {
 		return nil
 	}
 	return apicodec.EncodeError(err)
+}
+
+// limitBody stops reading at maxSize. Connect's own limit bounds the decompressed
+// message, but reads the rest of an oversized body to report its size.
+func limitBody(next http.Handler, maxSize int64) http.Handler {
+	return http.MaxBytesHandler(next, maxSize)
 }
 
 func authorizeBeforeBody(next http.Handler, authorize func(context.Context) error) http.Handler {

@@ -1,0 +1,28 @@
+# Run with: promtool test rules deploy/prometheus/alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: quorum is lost at minute 2, and a service goes offline
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_quorum{instance="c4"}', values: 1 1 0x10}
+      - {series: 'holdfast_logins_remaining_seconds{instance="c4"}', values: 597 597 597-60x9}
+      - {series: 'holdfast_service_terminators_online{instance="c4", service="wms"}', values: 2 2 0x10}
+      - {series: 'holdfast_service_terminators_online{instance="c4", service="unused"}', values: 0x12}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HoldfastNoQuorum}
+      - eval_time: 3m
+        alertname: HoldfastNoQuorum
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No controller has quorum. Writes are refused, and logins stop when the lease ends."}
+      - {eval_time: 6m, alertname: HoldfastLeaseRunningOut}
+      - eval_time: 7m
+        alertname: HoldfastLeaseRunningOut
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: Logins stop in 4m 57s. Restore quorum or run holdfast cluster recover.}
+      - eval_time: 4m
+        alertname: HoldfastServiceOffline
+        exp_alerts:
+          - exp_labels: {severity: critical, service: wms}
+            exp_annotations: {summary: Service wms has no online terminator.}

@@ -1,0 +1,271 @@
+package controller_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+func (c *testCluster) openSDK(credentials *pki.Credentials) *sdk.Client {
+	device := sdk.New(credentials, sdk.WithLogger(c.logger))
+	c.t.Cleanup(func() { _ = device.Close() })
+	return device
+}
+
+// startEchoHost returns once every running controller knows the terminator.
+func (c *testCluster) startEchoHost(credentials *pki.Credentials) {
+	listener := must(c.openSDK(credentials).Listen(c.t.Context(), "echo"))
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				_, _ = io.Copy(conn, conn)
+			}()
+		}
+	}()
+	for index, running := range c.controllers {
+		if running != nil {
+			reader := c.connect(c.plan.Admin, index)
+			waitUntil(c.t, "the terminator is online", func() bool { return findTerminator(c.t, reader).GetOnline() })
+		}
+	}
+}
+
+func findTerminator(t *testing.T, reader *client.Client) *apiv1.TerminatorStatus {
+	if listed := must(reader.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{})); len(listed.Terminators) == 1 {
+		return listed.Terminators[0]
+	}
+	return nil
+}
+
+func dialEcho(t *testing.T, device *sdk.Client) *sdk.Conn {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	conn, err := device.DialEarly(ctx, "echo", []byte("x"))
+	if err == nil {
+		_ = conn.SetReadDeadline(time.Now().Add(waitTimeout))
+		_, err = io.ReadFull(conn, make([]byte, 1))
+	}
+	if err != nil {
+		t.Fatalf("dial: %v", err)
+	}
+	return conn
+}
+
+func listFailedSteps(explanation *apiv1.ExplainResponse) (names []string) {
+	for _, step := range explanation.Steps {
+		if !step.Passed {
+			names = append(names, step.Name)
+		}
+	}
+	return names
+}
+
+func TestRuntimeStateWithoutQuorum(t *testing.T) {
+	c, ctx := startCluster(t, 3), t.Context()
+	c.startNetwork()
+	host, scanner := c.enroll(&apiv1.Identity{Name: "host"}), c.enroll(&apiv1.Identity{Name: "scanner"})
+	c.loseQuorum(0, 1)
+	if explanation := must(c.admin.Explain(ctx, "scanner", "echo")); !explanation.Allowed || !slices.Equal(listFailedSteps(explanation), []string{"terminator", "path"}) {
+		t.Errorf("explanation with no host = %v", explanation)
+	}
+	c.startEchoHost(host)
+	if terminator := findTerminator(t, c.admin); !terminator.Provisional || terminator.Host != "host" || terminator.Router != "edge" {
+		t.Errorf("terminator = %v, expected a provisional one", terminator)
+	}
+	if explanation := must(c.admin.Explain(ctx, "scanner", "echo")); !explanation.Connectable || !slices.Equal(explanation.Policies, []string{"dial"}) {
+		t.Errorf("explanation = %v", explanation)
+	}
+	dialEcho(t, c.openSDK(scanner))
+	circuits := must(c.admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{})).Circuits
+	if len(circuits) != 1 || circuits[0].Owner != "c3" || circuits[0].Service != "echo" || !slices.Equal(circuits[0].Path, []string{"edge"}) {
+		t.Errorf("circuits = %v", circuits)
+	}
+	scraped := sendHTTP(t, http.DefaultClient, "http://"+c.controllers[2].MetricsAddress()+"/metrics", nil).body
+	for _, line := range []string{"holdfast_quorum 0", "holdfast_circuits 1", `holdfast_service_terminators_online{service="echo"} 1`} {
+		if !strings.Contains(scraped, "\n"+line+"\n") {
+			t.Errorf("metrics lack %q in:\n%s", line, scraped)
+		}
+	}
+
+	c.startAll()
+	waitUntil(t, "the terminator is committed", func() bool {
+		terminator := findTerminator(t, c.admin)
+		return terminator.GetOnline() && !terminator.Provisional
+	})
+}
+
+func TestBlockWithoutQuorum(t *testing.T) {
+	c, ctx := startCluster(t, 5), t.Context()
+	c.startNetwork()
+	c.startEchoHost(c.enroll(&apiv1.Identity{Name: "host"}))
+	scanner := c.enroll(&apiv1.Identity{Name: "scanner"})
+	conn := dialEcho(t, c.openSDK(scanner))
+	requireLogin := func(index int, expected apierror.Code) {
+		t.Helper()
+		waitUntil(t, "the controller is ready", func() bool { return c.controllers[index].Lease().Ready })
+		requireCode(t, "login", discard(c.connect(scanner, index).Login(ctx, "")), expected)
+	}
+	// An unblock from before the block must not lift it.
+	retryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.admin.Unblock(ctx, "scanner") })
+	c.loseQuorum(0, 1, 2)
+
+	if response := must(c.connect(c.plan.Admin, 3).Block(ctx, "scanner")); response.Committed || !slices.Contains(response.Controllers, "c4") {
+		t.Fatalf("response = %v, expected an uncommitted block", response)
+	}
+	waitUntil(t, "the block spreads and is saved", func() bool {
+		response := must(c.connect(c.plan.Admin, 3).Block(ctx, "scanner"))
+		return len(response.Controllers) == 2 && len(response.Unsaved) == 0
+	})
+	_ = conn.SetReadDeadline(time.Now().Add(waitTimeout))
+	requireCode(t, "read on the live circuit", discard(conn.Read(make([]byte, 1))), apierror.PermissionDenied)
+
+	c.stopControllers(3, 4)
+	c.startController(3, controller.Options{})
+	if pending := c.controllers[3].Status().PendingBlocks; !slices.Equal(pending, []string{"scanner"}) {
+		t.Fatalf("pending blocks after a restart = %q", pending)
+	}
+	requireLogin(3, apierror.PermissionDenied)
+
+	// c5 stays down, and keeps its pending block through the commit and the unblock.
+	for index := range 3 {
+		c.startController(index, controller.Options{})
+	}
+	waitUntil(t, "the block is committed", func() bool {
+		listed, err := c.admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "scanner", Linearizable: true})
+		return err == nil && listed.Objects[0].GetIdentity().GetBlocked()
+	})
+	retryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.admin.Unblock(ctx, "scanner") })
+	c.startAll()
+	waitUntil(t, "no block is pending", func() bool {
+		return !slices.ContainsFunc(c.controllers, func(running *controller.Controller) bool { return len(running.Status().PendingBlocks) > 0 })
+	})
+	c.putObjects(&apiv1.Service{Name: "barrier"})
+	c.waitForReplication()
+	for index := range c.controllers {
+		requireLogin(index, 0)
+	}
+}
+
+func TestAuditFile(t *testing.T) {
+	c, ctx := newCluster(t, 1, bootstrap.Plan{}), t.Context()
+	config := c.loadConfig(0)
+	config.AuditFile = filepath.Join(t.TempDir(), "audit.jsonl")
+	c.startController(0, controller.Options{Config: config})
+	c.startAll()
+	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	session := must(device.Login(ctx, ""))
+	requireCode(t, "status", discard(device.GetStatus(ctx)), apierror.PermissionDenied)
+	c.stopControllers(0)
+
+	content := must(os.ReadFile(config.AuditFile))
+	var events []string
+	for line := range bytes.Lines(content) {
+		event := &apiv1.AuditEvent{}
+		if err := json.Unmarshal(line, event); err != nil || event.TimeMs == 0 {
+			t.Fatalf("line %q: error = %v", line, err)
+		}
+		events = append(events, event.Type+" "+event.Actor)
+	}
+	if expected := []string{"write admin", "write admin", "enrollment scanner", "login scanner", "denial scanner"}; !slices.Equal(events, expected) {
+		t.Errorf("events = %q, expected %q", events, expected)
+	}
+	if bytes.Contains(content, []byte(session.Token)) {
+		t.Error("the audit file holds a session token")
+	}
+}
+
+func TestRollingRestartFailsNoConnect(t *testing.T) {
+	c := startCluster(t, 3)
+	c.startNetwork()
+	c.startEchoHost(c.enroll(&apiv1.Identity{Name: "host"}))
+	device := c.openSDK(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	for index, running := range c.controllers {
+		name := c.describeMember(index).Name
+		retryTransient(t, func(ctx context.Context) (*apiv1.TransferLeaderResponse, error) {
+			return c.admin.TransferLeader(ctx, name)
+		})
+		waitUntil(t, "the controller leads all members", func() bool {
+			status := running.Status()
+			return status.Leader == name && status.FailureTolerance == 1
+		})
+		term, stopped := running.Status().Term, make(chan struct{})
+		go func() {
+			defer close(stopped)
+			running.Shutdown()
+		}()
+		for done := false; !done; {
+			select {
+			case <-stopped:
+				done = true
+			default:
+			}
+			_ = dialEcho(t, device).Close()
+		}
+		if after := c.controllers[(index+1)%3].Status().Term; after <= term {
+			t.Errorf("term = %d when %s had shut down, expected a handover above %d", after, name, term)
+		}
+		c.stopControllers(index)
+		c.startAll()
+	}
+}
+
+func TestRecoverThroughLocalSocket(t *testing.T) {
+	c, ctx := startCluster(t, 3), t.Context()
+	c.putObjects(&apiv1.Service{Name: "before"})
+	dataDirectory, request := c.files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}}
+	if _, err := client.Recover(ctx, dataDirectory, request); err == nil {
+		t.Fatal("recovery succeeded while a leader was reachable")
+	}
+	c.loseQuorum(0, 1)
+	var planned *apiv1.RecoverResponse
+	waitUntil(t, "a dry run is accepted", func() bool {
+		planned, _ = client.Recover(ctx, dataDirectory, &apiv1.RecoverRequest{Survivors: request.Survivors, DryRun: true})
+		return planned != nil
+	})
+	if epoch := c.controllers[2].Status().ClusterEpoch; epoch != 0 || !slices.Equal(planned.Removed, []string{"c1", "c2"}) {
+		t.Fatalf("after a dry run: epoch = %d, plan = %v", epoch, planned)
+	}
+	must(client.Recover(ctx, dataDirectory, request))
+	if written := c.putObjects(&apiv1.Service{Name: "after"}); written.Index < 1<<40 || !hasObject(t, c.admin, apiv1.Kind_KIND_SERVICE, "before") {
+		t.Errorf("index = %d, expected epoch 1 and the earlier write", written.Index)
+	}
+}
+
+func TestBackupWithoutQuorumRestores(t *testing.T) {
+	c := startCluster(t, 3)
+	written := c.putObjects(&apiv1.Service{Name: "saved"})
+	c.loseQuorum(0, 1)
+	var backup bytes.Buffer
+	if err := c.admin.Backup(t.Context(), &backup); err != nil {
+		t.Fatal(err)
+	}
+	if info := must(bootstrap.VerifyBackup(bytes.NewReader(backup.Bytes()))); info.Index < written.Index {
+		t.Errorf("backup index = %d, expected at least %d", info.Index, written.Index)
+	}
+	c.stopControllers(2)
+	config := c.loadConfig(2)
+	config.DataDirectory = filepath.Join(t.TempDir(), strings.Repeat("long-", 30))
+	must(bootstrap.Restore(config, &backup, 0))
+	c.startController(2, controller.Options{Config: config})
+	if !hasObject(t, c.admin, apiv1.Kind_KIND_SERVICE, "saved") {
+		t.Error("the restored cluster lacks the write")
+	}
+}

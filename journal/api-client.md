@@ -1,0 +1,24 @@
+# Which controller gets a write
+
+**Problem.** A write must be refused with `NO_QUORUM` within 1 s when three of five controllers are silent, and `NO_QUORUM` must
+mean that the write never applies. Any write that reaches a paused controller's socket breaks the second half: it may run when the
+controller wakes.
+
+| Option | Result with a silent controller |
+|---|---|
+| Try controllers in turn | One timeout for each, and `OUTCOME_UNKNOWN` |
+| Send to all with one request ID | Fast, but always `OUTCOME_UNKNOWN` without quorum |
+| Send on the first completed handshake | Right for a new process, wrong for a client whose connections are already open |
+| Send only where bytes arrived in the last 100 ms, else probe all first | `NO_QUORUM`, unless the controller fell silent within that window |
+
+The first three were rejected on paper, not built. The last costs an idle client one round trip and a busy one nothing.
+
+**Slow or silent.** A 50,000-object transaction can take longer than any timeout that would detect silence within 1 s. So the client
+probes on the same HTTP/2 connection while it waits, and measures silence from the probe. It asks a second controller after 200 ms
+and reports `OUTCOME_UNKNOWN` after 750 ms. A controller that answers probes may take as long as it needs.
+
+**Which errors settle a write.** A denial from a second controller says nothing about an unanswered first attempt. Only errors from the
+log carry an index, so the client treats those alone as final. Handlers remove the index from errors that they decide before proposing.
+
+**Across processes.** Each CLI command is a new client. With memory alone, repeating `apply --request-id` would turn exit code 4
+into 3, so unsettled IDs are stored with the highest index.

@@ -1,0 +1,26 @@
+# Certificate chains
+
+**Problem.** Routers verify 300,000 device chains, on machines and devices whose clocks may be wrong.
+
+`x509.Verify` needs a current time and verifies the intermediate on every call. The package walks the chain with `CheckSignatureFrom`
+and caches each verified intermediate. `go test -bench VerifyChain ./internal/pki`, one run on a shared 32-core AMD EPYC VM:
+
+| | Time for one chain |
+|---|---|
+| Both signatures | 192 µs |
+| Intermediate cached | 87 µs |
+
+The cache key covers the intermediate's signed part and not its signature. ECDSA signatures are malleable, so a key over the whole
+certificate would let a peer add entries.
+
+## Rotating the root
+
+The first version re-signed a controller's credentials file. That needs the root key and the controller's private keys on one
+machine, and a restart. The present one signs the intermediates' committed public keys and commits the chains, which controllers adopt
+while running. The old root cross-signs the new one, so the order in which nodes learn of it does not matter.
+
+## A wrong guess: revoking a removed controller's intermediate everywhere
+
+At first a client refused every server whose certificate came from a removed controller. But that controller also certified its share
+of the routers, and a forced recovery removes three controllers at once: devices would have refused most routers just after a fire.
+The list now applies to controllers only. Impersonating a router to a device ends with a rotation of the CA.
