@@ -31,3 +31,13 @@ ingress probe the path, which also finds black holes that no link reports. The e
 
 A link is marked down after 620 ms of silence, but its connection stays open for 4 s and frames are still written
 to it. A false alarm under CPU starvation then costs a path switch, and no handshake or lost frame.
+
+## What the simulation corrected
+
+- Backup paths carried no frame, so nobody watched them, and a dead backup was found only when it was needed. A backup
+  that lives for 1 s now gets one watch frame.
+- Any second path on a ticket counted as a backup. After a reroute the fallback could share a transit router with the
+  new path, no real backup was requested, and the stream died with that router when no controller was alive
+  (about 1 seed in 1,500). A backup must now be node-disjoint.
+- A pair's digest travels on one path. If that one was a black hole, the egress expired idle circuits whose own paths
+  were intact. The egress now asks for an inventory on each circuit's own path 10 s before it would expire it.

@@ -64,6 +64,11 @@ func (c *egressCircuit) id() ids.Circuit {
 	return ids.Circuit{Ingress: c.peer.key.router, Incarnation: c.peer.key.incarnation, Sequence: c.sequence}
 }
 
+func compareCircuits(a, b *egressCircuit) int {
+	left, right := a.id(), b.id()
+	return cmp.Or(cmp.Compare(left.Ingress, right.Ingress), cmp.Compare(left.Incarnation, right.Incarnation), cmp.Compare(left.Sequence, right.Sequence))
+}
+
 // Egress is the table of the terminators at this router and of their circuits.
 type Egress struct {
 	self        ids.Router
@@ -285,10 +290,7 @@ func (t *Egress) failCircuit(circuit *egressCircuit, reason *apiv1.Error) {
 
 // abortCircuits closes circuits at both ends.
 func (t *Egress) abortCircuits(circuits []*egressCircuit, reason *apiv1.Error) {
-	slices.SortFunc(circuits, func(a, b *egressCircuit) int {
-		left, right := a.id(), b.id()
-		return cmp.Or(cmp.Compare(left.Ingress, right.Ingress), cmp.Compare(left.Incarnation, right.Incarnation), cmp.Compare(left.Sequence, right.Sequence))
-	})
+	slices.SortFunc(circuits, compareCircuits)
 	for _, circuit := range circuits {
 		t.sendFrame(circuit, KindReturnClose, encodeReason(reason))
 		t.failCircuit(circuit, reason)

@@ -26,6 +26,8 @@ const (
 	KindCheck
 	// KindInventory lists the ingress's circuits in a range of sequences.
 	KindInventory
+	// KindWatch has no effect at the egress. It registers a backup path with its transit routers.
+	KindWatch
 )
 
 // Kinds that travel from the egress to the ingress.
@@ -40,7 +42,7 @@ const (
 	KindReset
 	// KindProbeAck repeats the nonce.
 	KindProbeAck
-	// KindMismatch answers a KindCheck whose digest differs.
+	// KindMismatch asks for an inventory, because a digest differed or none came.
 	KindMismatch
 	// KindMissing lists established circuits of an inventory that the egress lacks.
 	KindMissing
@@ -53,7 +55,9 @@ func (k Kind) IsReturn() bool { return k >= firstReturnKind }
 
 // WatchesPath reports whether transit routers should tell the sender when a
 // link of this frame's path fails later.
-func (k Kind) WatchesPath() bool { return k == KindOpen || k == KindSwitch || k == KindCheck }
+func (k Kind) WatchesPath() bool {
+	return k == KindOpen || k == KindSwitch || k == KindCheck || k == KindProbe || k == KindWatch
+}
 
 // HeaderSize is the size of an encoded frame without its ticket and payload.
 const HeaderSize = 31

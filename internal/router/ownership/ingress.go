@@ -92,7 +92,10 @@ type Ingress struct {
 	downLinks []downLink
 	// pathsChanged says that a path broke since the last scan of all circuits.
 	pathsChanged bool
-	owners       map[ids.Controller]*owner
+	// unwatched holds, oldest first, the paths that may need a KindWatch.
+	unwatched []*pathState
+	// owners is sorted by ID.
+	owners []*owner
 
 	wakeAt, backupAt, checkAt clock.Instant
 }
@@ -109,7 +112,6 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 		unprotected:   map[uint64]*ingressCircuit{},
 		sessionLimits: map[uint64]clock.Instant{},
 		paths:         map[route.Path]*pathState{},
-		owners:        map[ids.Controller]*owner{},
 		wakeAt:        never,
 	}
 }
@@ -120,6 +122,7 @@ func (t *Ingress) Tick(now clock.Instant, controllers []ControllerState) {
 	t.superviseOwners(now, controllers)
 	if now >= t.backupAt {
 		t.backupAt = now.Add(backupInterval)
+		t.watchBackups(now)
 		t.requestBackups(now)
 		t.expireSessions(now)
 	}
@@ -212,9 +215,9 @@ func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit,
 // CountByOwner returns the number of routed circuits of each owner.
 func (t *Ingress) CountByOwner() map[ids.Controller]int {
 	counts := map[ids.Controller]int{}
-	for id, owner := range t.owners {
+	for _, owner := range t.owners {
 		if owner.circuitCount > 0 {
-			counts[id] = owner.circuitCount
+			counts[owner.id] = owner.circuitCount
 		}
 	}
 	return counts
@@ -231,6 +234,9 @@ func (t *Ingress) newFrame(circuit *ingressCircuit, kind Kind, payload []byte) F
 }
 
 func (t *Ingress) sendFrame(now clock.Instant, path *pathState, frame Frame) {
+	if frame.Kind.WatchesPath() {
+		path.watched = true
+	}
 	if !t.output.SendFrame(path.route, frame) && !path.broken {
 		t.HandleLinkDown(now, route.Link{From: t.self, To: path.route.At(1)})
 	}

@@ -21,6 +21,8 @@ const (
 	probeInterval   = 200 * time.Millisecond
 	minProbeTimeout = 700 * time.Millisecond
 	maxTicketPaths  = 3
+	// watchDelay spares short circuits the frame that registers their backup.
+	watchDelay = time.Second
 )
 
 // pathState is shared by all circuits whose tickets list the path.
@@ -28,6 +30,11 @@ type pathState struct {
 	route          route.Path
 	referenceCount int
 	roundTrip      time.Duration
+
+	// watched says that the transit routers would report a failure of the path.
+	watched bool
+	// watchAt is 0 unless the path is in Ingress.unwatched.
+	watchAt clock.Instant
 
 	broken   bool
 	brokenAt clock.Instant
@@ -93,6 +100,10 @@ func (t *Ingress) acquirePath(now clock.Instant, path route.Path, roundTrip time
 		t.paths[path] = state
 	}
 	state.referenceCount++
+	if !state.watched && state.watchAt == 0 && path.Len() > 2 {
+		state.watchAt = now.Add(watchDelay)
+		t.unwatched = append(t.unwatched, state)
+	}
 	if roundTrip > 0 {
 		state.roundTrip = roundTrip
 	}
@@ -102,6 +113,16 @@ func (t *Ingress) acquirePath(now clock.Instant, path route.Path, roundTrip time
 		}
 	}
 	return state
+}
+
+func (t *Ingress) watchBackups(now clock.Instant) {
+	for len(t.unwatched) > 0 && now >= t.unwatched[0].watchAt {
+		path := t.unwatched[0]
+		t.unwatched[0], t.unwatched, path.watchAt = nil, t.unwatched[1:], 0
+		if path.referenceCount > 0 && !path.watched {
+			t.sendFrame(now, path, Frame{Kind: KindWatch, Incarnation: t.incarnation})
+		}
+	}
 }
 
 // trustOffer clears an old failure of a path that a controller has just chosen.
@@ -123,7 +144,7 @@ func (t *Ingress) markBroken(now clock.Instant, path *pathState) {
 	if !path.broken {
 		t.pathsChanged = true
 	}
-	path.broken, path.brokenAt, path.brokenNonce = true, now, t.lastNonce
+	path.broken, path.brokenAt, path.brokenNonce, path.watched = true, now, t.lastNonce, false
 }
 
 // HandleLinkDown marks the paths across link as broken. The link's first

@@ -14,7 +14,10 @@ import (
 // mismatch is answered, and leads to an inventory. An egress drops the circuits
 // that neither a digest, an inventory nor a frame has confirmed for a while.
 const (
-	checkInterval       = 20 * time.Second
+	checkInterval = 20 * time.Second
+	// After inquiryTimeout the egress asks on each circuit's own path, because
+	// the digests may be lost on another.
+	inquiryTimeout      = 40 * time.Second
 	confirmationTimeout = 50 * time.Second
 	inventoryChunkSize  = 4096
 	// unconfirmedFlag marks an inventory entry that the egress need not hold yet.
@@ -127,15 +130,25 @@ func (t *Egress) handleInventory(now clock.Instant, path route.Path, frame Frame
 }
 
 func (t *Egress) expireUnconfirmed(now clock.Instant) {
-	var expired []*egressCircuit
+	var expired, doubtful []*egressCircuit
 	for _, peer := range t.ingresses {
-		if now.Sub(peer.confirmedAt) < confirmationTimeout {
+		if now.Sub(peer.confirmedAt) < inquiryTimeout {
 			continue
 		}
 		for _, circuit := range peer.circuits {
-			if now.Sub(circuit.confirmedAt) >= confirmationTimeout {
+			if silence := now.Sub(max(circuit.confirmedAt, peer.confirmedAt)); silence >= confirmationTimeout {
 				expired = append(expired, circuit)
+			} else if silence >= inquiryTimeout {
+				doubtful = append(doubtful, circuit)
 			}
+		}
+	}
+	slices.SortFunc(doubtful, compareCircuits)
+	asked := map[route.Path]bool{}
+	for _, circuit := range doubtful {
+		if !asked[circuit.returnPath] {
+			asked[circuit.returnPath] = true
+			t.sendFrame(circuit, KindMismatch, nil)
 		}
 	}
 	t.abortCircuits(expired, newLostReason("the ingress stopped confirming the circuit"))

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -87,10 +88,18 @@ func isInOutage(circuit *ingressCircuit) bool {
 	return circuit.repair != nil && circuit.repair.outageStart != 0
 }
 
-// needsBackup is false for a path with no transit router, which has no
-// node-disjoint alternative.
+// needsBackup reports whether the current path has a transit router, and the
+// ticket has no working path that avoids all of them.
 func needsBackup(circuit *ingressCircuit) bool {
-	return circuit.path.route.Len() > 2 && circuit.ticket.findBackup(circuit.path) == nil
+	current := circuit.path.route
+	return current.Len() > 2 && !slices.ContainsFunc(circuit.ticket.paths, func(other *pathState) bool {
+		for index := 1; index < current.Len()-1; index++ {
+			if other.route.Index(current.At(index)) >= 0 {
+				return false
+			}
+		}
+		return !other.broken
+	})
 }
 
 // repairOpening repeats an unacknowledged open, on the other path if there is

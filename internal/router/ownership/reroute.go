@@ -73,7 +73,7 @@ func (t *Ingress) requestBackups(now clock.Instant) {
 }
 
 func (t *Ingress) flushReroutes(now clock.Instant) {
-	for _, owner := range iterateSorted(t.owners) {
+	for _, owner := range t.owners {
 		owner.reroutes = slices.DeleteFunc(owner.reroutes, func(request *rerouteRequest) bool { return !request.isPending() })
 		for len(owner.reroutes) > 0 && owner.rerouteBatchCount < maxPendingBatches {
 			size := min(len(owner.reroutes), batchSize)

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,12 +61,11 @@ type owner struct {
 }
 
 func (t *Ingress) findOwner(id ids.Controller) *owner {
-	found := t.owners[id]
-	if found == nil {
-		found = &owner{id: id}
-		t.owners[id] = found
+	index, found := slices.BinarySearchFunc(t.owners, id, func(candidate *owner, id ids.Controller) int { return cmp.Compare(candidate.id, id) })
+	if !found {
+		t.owners = slices.Insert(t.owners, index, &owner{id: id})
 	}
-	return found
+	return t.owners[index]
 }
 
 // release queues the deletion of a record. The records of a silent controller
@@ -112,8 +112,8 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 		highestIndex = max(highestIndex, state.Index)
 	}
 	var returned []*owner
-	for id, owner := range iterateSorted(t.owners) {
-		index := slices.IndexFunc(controllers, func(state ControllerState) bool { return state.ID == id })
+	for _, owner := range t.owners {
+		index := slices.IndexFunc(controllers, func(state ControllerState) bool { return state.ID == owner.id })
 		if index < 0 {
 			owner.responsive, owner.releases = false, nil
 			continue
@@ -129,7 +129,7 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 		owner.lagIndex = min(owner.lagIndex, highestIndex)
 	}
 	successor := t.selectSuccessor(now, controllers)
-	for _, owner := range iterateSorted(t.owners) {
+	for _, owner := range t.owners {
 		unfit := !owner.responsive || owner.isLagging(now) || successor != nil && successor.state.Fresh && !owner.state.Fresh
 		if unfit && successor != nil && successor != owner && owner.circuitCount > 0 {
 			t.takeOver(owner, successor)
@@ -137,7 +137,7 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 			t.takeOver(owner, owner)
 		}
 	}
-	for _, owner := range iterateSorted(t.owners) {
+	for _, owner := range t.owners {
 		if owner.responsive {
 			t.flushDelegations(now, owner)
 			if now >= owner.releaseAt {
@@ -155,7 +155,7 @@ func (o *owner) isLagging(now clock.Instant) bool { return now.Sub(o.lagStart) >
 func (t *Ingress) selectSuccessor(now clock.Instant, controllers []ControllerState) *owner {
 	var successor *owner
 	for _, state := range controllers {
-		candidate := t.owners[state.ID]
+		candidate := t.findOwner(state.ID)
 		if !candidate.isLagging(now) && (successor == nil || state.Fresh && !successor.state.Fresh) {
 			successor = candidate
 		}
