@@ -102,7 +102,13 @@ func (t *Truth) computeState(now time.Duration) state {
 				undisturbed = 0
 			}
 		case fault.Kind == history.FaultDiskLoss:
-			// The time of the rejoin is not part of the ground truth.
+			// The time of the rejoin is not part of the ground truth. Until
+			// then the member may be removed, which can shrink the majority.
+			for _, membership := range memberships {
+				if !slices.Contains(memberships, membership&^nodes) {
+					memberships = append(memberships, membership&^nodes)
+				}
+			}
 			undisturbed &^= nodes
 			result.reachable &^= nodes
 		case !unsettled:
