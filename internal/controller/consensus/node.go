@@ -1,144 +1,216 @@
-// Package consensus replicates a controller's configuration with Raft.
+// Package consensus replicates a controller's configuration with Raft, and
+// supplies its lease and cluster time. The logic is in package core. This
+// package drives it with goroutines, sockets and files.
 package consensus
 
 import (
+	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-type StateMachine interface {
-	Apply(index uint64, clusterTime time.Time, command []byte) (result []byte, err error)
-	Publish(index uint64)
-	Capture() func(io.Writer) error
-	Restore(reader io.Reader) error
-	Controllers() []*wirev1.ControllerInfo
-}
+// The types are documented where they are defined.
+type (
+	StateMachine   = replica.StateMachine
+	Status         = core.Status
+	MemberStatus   = core.MemberStatus
+	Role           = core.Role
+	RecoveryReport = core.RecoveryReport
+	AdoptedWrite   = core.AdoptedWrite
+)
+
+// ErrFenced is in the error of a controller that a forced recovery excluded.
+var ErrFenced = core.ErrFenced
+
+const (
+	defaultCheckpointSize = 16 << 20
+	// inputQueueSize bounds the inputs that wait for the loop. Their senders then block.
+	inputQueueSize = 4096
+	// closeTimeout keeps Close from hanging on a stalled disk.
+	closeTimeout = 2 * time.Second
+)
+
+var errClosed = errors.New("consensus is closed")
 
 // Options configures Start. Network, Clock, FS and Logger default to the real ones.
 type Options struct {
+	// DataDirectory may be missing or empty. The controller then joins the existing cluster.
 	DataDirectory    string
 	Credentials      *pki.Credentials
 	AdvertiseAddress string
-	StateMachine     StateMachine
+	// StateMachine is empty.
+	StateMachine StateMachine
 	// QueryRouterTime asks routers for cluster time, round trip included. It may be nil.
 	QueryRouterTime func(context.Context) (time.Time, bool)
-	Network         wire.Network
-	Clock           clock.Clock
-	FS              vfs.FS
-	Logger          *slog.Logger
+	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
+	MinCheckpointSize int
+	Network           wire.Network
+	Clock             clock.Clock
+	FS                vfs.FS
+	Logger            *slog.Logger
 }
 
-type BootstrapOptions struct {
-	DataDirectory string
-	ClusterID     string
-	ControllerID  ids.Controller
-	// StateMachine is empty. Command and Time are equal for all members.
-	StateMachine StateMachine
-	Command      []byte
-	Time         time.Time
-	FS           vfs.FS
+// Node is a running member. Its methods are safe for concurrent use.
+type Node struct {
+	options   Options
+	directory *storage.Directory
+	transport *transport.Transport
+	lease     *lease.Lease
+
+	// core belongs to runLoop, and replica to runReplica. Others send them functions.
+	core        *core.Core
+	replica     *replica.Replica
+	inputs      chan func()
+	replicaJobs chan func()
+	batches     chan *peerv1.LogBatch
+	loop        loopState
+
+	view          atomic.Pointer[view]
+	signedCounter atomic.Pointer[wirev1.DiskCounter]
+	served        atomic.Pointer[servedIndex]
+
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// workers counts the goroutines that use directory or the state machine.
+	workers sync.WaitGroup
+	closed  chan struct{}
 }
 
-type RestoreOptions struct {
-	DataDirectory string
-	Credentials   *pki.Credentials
-	StateMachine  StateMachine
-	Backup        io.Reader
-	// LastEpoch is the greatest cluster epoch in use, if it exceeds the backup's.
-	LastEpoch uint64
-	FS        vfs.FS
+func selectFS(fs vfs.FS) vfs.FS { return cmp.Or(fs, vfs.Default) }
+
+func newRandom() *rand.Rand {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
 }
 
-type WriteResult struct {
-	Index         uint64
-	Result        []byte
-	RegionDurable bool
+// Start returns once the state on disk is published. It never bootstraps a cluster.
+func Start(options Options) (*Node, error) {
+	options.Network = cmp.Or[wire.Network](options.Network, wire.TCP{})
+	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	directory, err := storage.Open(selectFS(options.FS), options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		options:     options,
+		directory:   directory,
+		lease:       lease.New(options.Clock),
+		replica:     replica.New(options.Credentials.ClusterID, ids.Controller(options.Credentials.ID), options.StateMachine),
+		inputs:      make(chan func(), inputQueueSize),
+		replicaJobs: make(chan func(), 64),
+		batches:     make(chan *peerv1.LogBatch, 1),
+		closed:      make(chan struct{}),
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.served.Store(&servedIndex{superseded: make(chan struct{})})
+	n.view.Store(new(view))
+	go func() {
+		<-n.ctx.Done()
+		n.workers.Wait()
+		_ = directory.Close()
+		close(n.closed)
+	}()
+	if err := n.replay(); err != nil {
+		n.Close()
+		return nil, fmt.Errorf("data directory %s: %w", options.DataDirectory, err)
+	}
+	n.workers.Go(n.runLoop)
+	n.workers.Go(n.runLogWriter)
+	n.workers.Go(n.runReplica)
+	return n, nil
 }
 
-type BackupInfo struct {
-	ClusterID string
-	Index     uint64
-	Time      time.Time
+func (n *Node) replay() error {
+	state, err := n.directory.ReadLog()
+	if err != nil {
+		return err
+	}
+	credentials := n.options.Credentials
+	n.core, err = core.New(core.Config{
+		ClusterID: credentials.ClusterID, Self: ids.Controller(credentials.ID),
+		Clock: n.options.Clock, Random: newRandom(), Logger: n.options.Logger,
+		MinCheckpointSize: cmp.Or(n.options.MinCheckpointSize, defaultCheckpointSize),
+		SignEpoch:         func(epoch *wirev1.ClusterEpoch) { signEpoch(credentials, epoch) },
+	}, state)
+	if err != nil {
+		return err
+	}
+	report, err := n.performTask(n.core.Flush().Tasks[0])
+	if err != nil {
+		return err
+	}
+	n.core.HandleApplied(report)
+	n.loop.joining = report.Index == 0
+	n.transport = transport.New(n.ctx, transport.Options{
+		Credentials: credentials, AdvertiseAddress: n.options.AdvertiseAddress,
+		Network: n.options.Network, Logger: n.options.Logger, Joining: n.loop.joining,
+		Receive:      func(message core.Message) { n.enqueue(func() { n.core.Receive(message) }) },
+		Disconnected: func(peer ids.Controller) { n.enqueue(func() { n.core.HandleDisconnect(peer) }) },
+		OpenSnapshot: n.openSnapshot,
+	})
+	n.performEffects(n.core.Flush())
+	return nil
 }
 
-type RecoveryReport struct {
-	Epoch, Index                 uint64
-	Source                       string
-	CommittedIndex, AdoptedIndex uint64
-	UncommittedWriteCount        int
-	LastWrite                    AdoptedWrite
-	Excluded, ReachableExcluded  []string
+func (n *Node) openSnapshot(epochTag uint64) (io.ReadCloser, error) {
+	current := n.view.Load()
+	if epochTag != current.epochTag {
+		return nil, fmt.Errorf("the peer is in another cluster epoch: epoch_tag=%x expected=%x", epochTag, current.epochTag)
+	}
+	return n.directory.OpenSnapshot(current.snapshotIndex)
 }
 
-type AdoptedWrite struct {
-	RequestID string
-	Index     uint64
-	Time      time.Time
+// HandleConn serves a connection that negotiated wire.ProtocolPeer until it ends, and closes it.
+func (n *Node) HandleConn(conn *tls.Conn) { n.transport.HandleConn(conn) }
+
+// SetCredentials replaces the certificates for later connections. The keys stay the same.
+func (n *Node) SetCredentials(credentials *pki.Credentials) { n.transport.SetCredentials(credentials) }
+
+// Lease returns the input of lease.Check.
+func (n *Node) Lease() *lease.Lease { return n.lease }
+
+// Done is closed once the node has stopped, by Close or by a failure.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns the failure that stopped the node, or nil.
+func (n *Node) Err() error {
+	if cause := context.Cause(n.ctx); !errors.Is(cause, errClosed) {
+		return cause
+	}
+	return nil
 }
 
-// Role is "voter", "learner" or "joining".
-type Role string
-
-type MemberStatus struct {
-	ID                    ids.Controller
-	Name, Region, Address string
-	Role                  Role
-	Reachable, Ready      bool
-	Index                 uint64
+// Close stops the node. It writes nothing, because every promise holds after a crash too.
+func (n *Node) Close() {
+	n.stop(errClosed)
+	select {
+	case <-n.closed:
+	case <-time.After(closeTimeout):
+		n.options.Logger.Warn("a disk operation is still pending; the data directory stays locked until it ends")
+	}
 }
-
-type Status struct {
-	Leader             ids.Controller
-	Term, Index, Epoch uint64
-	DiskStalled        bool
-	// FailureTolerance is negative without quorum.
-	FailureTolerance int
-	Members          []MemberStatus
-}
-
-type Node struct{ lease *lease.Lease }
-
-var errPending = apierror.New(apierror.NotReady, "consensus is not implemented yet")
-
-func Bootstrap(BootstrapOptions) error                         { return errPending }
-func Restore(RestoreOptions) (BackupInfo, error)               { return BackupInfo{}, errPending }
-func VerifyBackup(io.Reader, StateMachine) (BackupInfo, error) { return BackupInfo{}, errPending }
-func Start(Options) (*Node, error)                             { return nil, errPending }
-
-func (n *Node) HandleConn(*tls.Conn) {}
-func (n *Node) Lease() *lease.Lease  { return n.lease }
-func (n *Node) Write(ctx context.Context, requestID string, command []byte) (WriteResult, error) {
-	return WriteResult{}, errPending
-}
-func (n *Node) LookupWrite(ctx context.Context, requestID string) (result WriteResult, applied bool, err error) {
-	return WriteResult{}, false, errPending
-}
-func (n *Node) ReadIndex(context.Context) (uint64, error)                { return 0, errPending }
-func (n *Node) WaitForIndex(ctx context.Context, minIndex uint64) error  { return errPending }
-func (n *Node) Status() Status                                           { return Status{} }
-func (n *Node) TransferLeader(ctx context.Context, name string) error    { return errPending }
-func (n *Node) ObserveWitness(*wirev1.DiskCounter, *wirev1.ClusterEpoch) {}
-func (n *Node) DiskCounter() *wirev1.DiskCounter                         { return nil }
-func (n *Node) ClusterEpoch() *wirev1.ClusterEpoch                       { return nil }
-func (n *Node) Backup(context.Context, io.Writer) (BackupInfo, error) {
-	return BackupInfo{}, errPending
-}
-func (n *Node) Recover(ctx context.Context, survivors []string, dryRun bool) (RecoveryReport, error) {
-	return RecoveryReport{}, errPending
-}
-func (n *Node) Done() <-chan struct{} { return nil }
-func (n *Node) Err() error            { return nil }
-func (n *Node) Close()                {}

@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+)
+
+const (
+	transferTimeout = 5 * time.Second
+	// firstRenewalTimeout covers a cold start of cluster time after a recovery.
+	firstRenewalTimeout = 5 * time.Second
+)
+
+// Status returns this controller's view of the cluster, or the zero Status once it has stopped.
+func (n *Node) Status() Status {
+	status, _ := callCore(n.ctx, n, func(done func(Status)) { done(n.core.Status()) })
+	return status
+}
+
+// TransferLeader returns once the named voter leads the cluster.
+func (n *Node) TransferLeader(ctx context.Context, name string) error {
+	if _, err := n.ReadIndex(ctx); err != nil {
+		return err
+	}
+	members := n.Status().Members
+	i := slices.IndexFunc(members, func(member MemberStatus) bool { return member.Name == name })
+	if i < 0 {
+		return apierror.New(apierror.NotFound, "controller %q does not exist", name)
+	}
+	target := members[i]
+	if target.Role != core.RoleVoter || !target.Reachable {
+		return apierror.New(apierror.Conflict, "controller %q cannot lead: role=%s reachable=%t", name, target.Role, target.Reachable)
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	for n.Status().Leader != target.ID {
+		n.enqueue(func() { n.core.TransferLeader(target.ID) })
+		select {
+		case <-time.After(core.TickInterval):
+		case <-ctx.Done():
+			return apierror.New(apierror.Unavailable, "controller %q did not become leader within timeout=%s", name, transferTimeout)
+		}
+	}
+	return nil
+}
+
+// Recover starts a new cluster epoch from the named survivors, which include
+// this controller. The caller attests that all others are off. With dryRun it
+// only reports what it would adopt.
+func (n *Node) Recover(ctx context.Context, survivors []string, dryRun bool) (RecoveryReport, error) {
+	type result struct {
+		report RecoveryReport
+		err    error
+	}
+	recovery, err := callCore(ctx, n, func(done func(result)) {
+		n.core.Recover(survivors, dryRun, func(report RecoveryReport, err error) { done(result{report, err}) })
+	})
+	if err != nil {
+		return RecoveryReport{}, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted and may still complete: %v", err)
+	}
+	if recovery.err == nil && !dryRun {
+		// The epoch is durable whatever this returns. The wait lets the caller's next write succeed.
+		for deadline := time.Now().Add(firstRenewalTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(core.TickInterval) {
+			if _, err := n.ReadIndex(ctx); err == nil {
+				break
+			}
+		}
+	}
+	return recovery.report, recovery.err
+}

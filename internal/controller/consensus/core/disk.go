@@ -1,0 +1,123 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// diskStallTimeout is how long a batch may be unwritten before the member
+	// refuses work that needs its disk.
+	diskStallTimeout = 2 * time.Second
+	diskRetryDelay   = 500 * time.Millisecond
+)
+
+// diskState groups changes into batches, with one in flight at a time. The
+// state in memory is ahead of the disk, and whatever depends on durability
+// waits in runAfterSync.
+type diskState struct {
+	metadata  *peerv1.Metadata
+	hardState *peerv1.HardState
+
+	// The content of the next batch.
+	dirty, metadataDirty, needsRewrite bool
+	entries, overlay                   []*peerv1.Entry
+	afterNext                          []func()
+
+	// inFlight is the counter that the batch in flight makes durable, or nil.
+	inFlight      *wirev1.DiskCounter
+	afterInFlight []func()
+	// attemptedAt is when the oldest batch that is not durable was first attempted.
+	attemptedAt clock.Instant
+	failed      bool
+	retryAt     clock.Instant
+	// counter is the last one known to be durable. No other is announced.
+	counter *wirev1.DiskCounter
+}
+
+func (c *Core) markMetadataDirty() { c.disk.dirty, c.disk.metadataDirty = true, true }
+
+// markRewrite makes the next batch replace the log file.
+func (c *Core) markRewrite() { c.disk.dirty, c.disk.needsRewrite = true, true }
+
+// runAfterSync runs continuation once every change so far is durable.
+// Continuations run in the order of their registration.
+func (c *Core) runAfterSync(continuation func()) {
+	switch disk := &c.disk; {
+	case disk.dirty:
+		disk.afterNext = append(disk.afterNext, continuation)
+	case disk.inFlight != nil:
+		disk.afterInFlight = append(disk.afterInFlight, continuation)
+	default:
+		continuation()
+	}
+}
+
+func (c *Core) isDiskStalled() bool {
+	return c.disk.failed || c.disk.inFlight != nil && c.now.Sub(c.disk.attemptedAt) >= diskStallTimeout
+}
+
+func (c *Core) buildCounter() *wirev1.DiskCounter {
+	return &wirev1.DiskCounter{
+		ControllerId: uint32(c.config.Self),
+		ClusterEpoch: c.disk.metadata.Epoch.GetNumber(),
+		RaftId:       c.disk.metadata.RaftId,
+		Counter:      c.disk.hardState.DiskCounter,
+	}
+}
+
+func (c *Core) startBatch() {
+	disk := &c.disk
+	if !disk.dirty || disk.inFlight != nil || disk.failed && c.now < disk.retryAt {
+		return
+	}
+	disk.hardState.DiskCounter++
+	batch := &peerv1.LogBatch{HardState: disk.hardState.CloneVT(), Entries: disk.entries, Overlay: disk.overlay}
+	if disk.needsRewrite {
+		scheduled := c.log.scheduled
+		batch.Base = &peerv1.LogBase{Index: scheduled.index, Term: scheduled.term, Membership: c.log.membership}
+		batch.Entries = c.readLogAfter(scheduled.index)
+		batch.Overlay = slices.Clone(c.history.listAfter(disk.metadata.SnapshotIndex))
+	}
+	if disk.needsRewrite || disk.metadataDirty {
+		batch.Metadata = disk.metadata.CloneVT()
+		batch.Metadata.Witnessed = c.listWitnessed()
+	}
+	disk.dirty, disk.metadataDirty, disk.needsRewrite = false, false, false
+	disk.entries, disk.overlay = nil, nil
+	disk.inFlight, disk.attemptedAt = c.buildCounter(), c.now
+	disk.afterInFlight, disk.afterNext = disk.afterNext, nil
+	c.effects.Batch = batch
+}
+
+// HandleWritten completes Effects.Batch. After an error the Core rewrites its
+// whole log, repeatedly, until the disk accepts it.
+func (c *Core) HandleWritten(err error) {
+	c.readClock()
+	disk := &c.disk
+	counter, continuations := disk.inFlight, disk.afterInFlight
+	disk.inFlight, disk.afterInFlight = nil, nil
+	if err != nil {
+		if !disk.failed {
+			c.config.Logger.Error("log write failed; this member accepts no entries until a retry succeeds", "error", err)
+		}
+		disk.failed, disk.retryAt = true, c.now.Add(diskRetryDelay)
+		disk.afterNext = append(continuations, disk.afterNext...)
+		c.markRewrite()
+		return
+	}
+	if disk.failed {
+		c.config.Logger.Info("log writes resumed")
+	}
+	disk.failed, disk.counter = false, counter
+	for _, continuation := range continuations {
+		continuation()
+	}
+}
+
+// IsDurable reports whether every change so far is on disk.
+func (c *Core) IsDurable() bool { return !c.disk.dirty && c.disk.inFlight == nil }

@@ -1,0 +1,152 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+// reconcileInterval spaces attempts. Raft refuses a change while another is unapplied.
+const reconcileInterval = 500 * time.Millisecond
+
+func (c *Core) findMember(id ids.Controller) *peerv1.Member {
+	for _, member := range c.log.membership.GetMembers() {
+		if getController(member.RaftId) == id {
+			return member
+		}
+	}
+	return nil
+}
+
+func (c *Core) countVoters(matches func(*peerv1.Member) bool) int {
+	count := 0
+	for _, member := range c.log.membership.GetMembers() {
+		if !member.Learner && matches(member) {
+			count++
+		}
+	}
+	return count
+}
+
+// isIntact reports whether member is reachable and still holds its Raft ID.
+func (c *Core) isIntact(member *peerv1.Member) bool {
+	peer := c.findPeer(getController(member.RaftId))
+	return member.RaftId == c.disk.metadata.RaftId || c.isReachable(peer) && peer.status.RaftId == member.RaftId
+}
+
+// countSpareVoters returns the intact voters beyond a majority, as if excluded were not a member.
+func (c *Core) countSpareVoters(excluded *peerv1.Member) int {
+	voterCount := c.countVoters(func(member *peerv1.Member) bool { return member != excluded })
+	return c.countVoters(func(member *peerv1.Member) bool { return member != excluded && c.isIntact(member) }) - (voterCount/2 + 1)
+}
+
+// isCurrent reports whether member is a peer that has recently renewed its lease.
+func (c *Core) isCurrent(member *peerv1.Member) bool {
+	peer := c.findPeer(getController(member.RaftId))
+	return peer != nil && c.isIntact(member) && peer.status.Quorum && !peer.status.DiskStalled
+}
+
+// canJoin reports whether the member asks for a Raft ID. It copies the state
+// first, so that it can soon vote once its old ID is removed.
+func (c *Core) canJoin() bool {
+	return c.disk.metadata.RaftId == 0 && c.served.Index > 0 && GetEpochNumber(c.served.Index) == c.disk.metadata.Epoch.GetNumber()
+}
+
+// observeMembership adopts a Raft ID that was committed for this process, or
+// gives up one that was removed.
+func (c *Core) observeMembership(status *peerv1.Status) {
+	metadata := c.disk.metadata
+	switch {
+	case metadata.RaftId != 0 && status.NextGeneration > getGeneration(metadata.RaftId) && status.YourRaftId != metadata.RaftId:
+		c.discardIdentity("its Raft ID was removed from the cluster")
+	case c.canJoin() && status.YourJoinToken == c.joinToken:
+		c.config.Logger.Info("joined as a learner", "generation", getGeneration(status.YourRaftId))
+		metadata.RaftId = status.YourRaftId
+		c.joinToken = c.drawNonce()
+		c.replaceLog(position{}, nil)
+		c.markVerified()
+		c.startRaft()
+	}
+}
+
+// reconcileMembers makes the leader move Raft one step toward the committed Controller objects.
+func (c *Core) reconcileMembers() {
+	if !c.election.isLeader || c.now < c.nextReconcileAt || len(c.served.Controllers) == 0 {
+		return
+	}
+	if c.isDiskStalled() || findController(c.served.Controllers, c.config.Self) == nil {
+		if c.abdicate() {
+			return
+		}
+	}
+	if !c.hasApplied(position{term: c.getTerm()}) {
+		return
+	}
+	for _, member := range c.log.membership.Members {
+		id := getController(member.RaftId)
+		peer := c.findPeer(id)
+		switch {
+		case id == c.config.Self:
+		case findController(c.served.Controllers, id) == nil:
+			if c.countSpareVoters(member) >= 0 {
+				c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
+				return
+			}
+		case c.isReachable(peer) && peer.status.JoinToken != 0 && peer.status.JoinToken != member.JoinToken:
+			c.proposeMembership(raftpb.ConfChangeRemoveNode, member)
+			return
+		case member.Learner && c.isCurrent(member):
+			voter := member.CloneVT()
+			voter.Learner = false
+			c.proposeMembership(raftpb.ConfChangeAddNode, voter)
+			return
+		}
+	}
+	for _, controller := range c.served.Controllers {
+		id := ids.Controller(controller.Id)
+		if peer := c.findPeer(id); c.findMember(id) == nil && c.isReachable(peer) && peer.status.JoinToken != 0 {
+			c.proposeMembership(raftpb.ConfChangeAddLearnerNode, &peerv1.Member{
+				RaftId:  buildRaftID(c.log.membership.NextGeneration, id),
+				Learner: true, JoinToken: peer.status.JoinToken, Controller: controller,
+			})
+			return
+		}
+	}
+}
+
+// abdicate starts a transfer to a healthy voter, and reports whether there is one.
+func (c *Core) abdicate() bool {
+	var candidates []uint64
+	for _, member := range c.log.membership.Members {
+		if !member.Learner && c.isCurrent(member) && findController(c.served.Controllers, getController(member.RaftId)) != nil {
+			candidates = append(candidates, member.RaftId)
+		}
+	}
+	if len(candidates) == 0 {
+		return false
+	}
+	c.nextReconcileAt = c.now.Add(2 * electionTimeout)
+	c.raft.TransferLeader(candidates[c.config.Random.IntN(len(candidates))])
+	return true
+}
+
+func (c *Core) proposeMembership(changeType raftpb.ConfChangeType, member *peerv1.Member) {
+	c.nextReconcileAt = c.now.Add(reconcileInterval)
+	current := c.log.membership
+	next := &peerv1.Membership{
+		Members:        slices.DeleteFunc(slices.Clone(current.Members), func(other *peerv1.Member) bool { return other.RaftId == member.RaftId }),
+		NextGeneration: max(current.NextGeneration, getGeneration(member.RaftId)+1),
+	}
+	if changeType != raftpb.ConfChangeRemoveNode {
+		next.Members = append(next.Members, member)
+	}
+	context, err := next.MarshalVT()
+	assertNoError(err)
+	c.config.Logger.Info("proposing a membership change", "change", changeType, "member", member.Controller.GetName())
+	// A dropped proposal is repeated after reconcileInterval.
+	_ = c.raft.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: new(member.RaftId), Context: context})
+}

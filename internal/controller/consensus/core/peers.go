@@ -1,0 +1,148 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	statusInterval = 250 * time.Millisecond
+	// peerTimeout is how long a Status keeps its sender reachable.
+	peerTimeout = time.Second
+)
+
+type peer struct {
+	id     ids.Controller
+	region string
+	// status is the latest one in this cluster epoch and process, or nil.
+	status  *peerv1.Status
+	heardAt clock.Instant
+	// index is the peer's served index, which Applied raises between two Statuses.
+	index uint64
+	// counter is the greatest heard, in any process.
+	counter *wirev1.DiskCounter
+
+	// snapshotTo is the Raft ID of an unanswered MsgSnap, or 0.
+	snapshotTo     uint64
+	snapshotSentAt clock.Instant
+	// catchUpAskedAt is when the peer was asked for entries without result, or never.
+	catchUpAskedAt clock.Instant
+	// lacksTimeAt is when the peer last said that it does not know cluster time.
+	lacksTimeAt clock.Instant
+}
+
+func (c *Core) isReachable(peer *peer) bool {
+	return peer != nil && peer.status != nil && c.now.Sub(peer.heardAt) < peerTimeout
+}
+
+func (c *Core) findPeer(id ids.Controller) *peer {
+	for _, peer := range c.peers {
+		if peer.id == id {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (c *Core) findOrAddPeer(id ids.Controller) *peer {
+	found := c.findPeer(id)
+	if found == nil {
+		found = &peer{id: id, catchUpAskedAt: never, lacksTimeAt: never}
+		c.peers = append(c.peers, found)
+	}
+	return found
+}
+
+func findController(controllers []*wirev1.ControllerInfo, id ids.Controller) *wirev1.ControllerInfo {
+	for _, controller := range controllers {
+		if ids.Controller(controller.Id) == id {
+			return controller
+		}
+	}
+	return nil
+}
+
+func equalControllers(a, b []*wirev1.ControllerInfo) bool {
+	return slices.EqualFunc(a, b, (*wirev1.ControllerInfo).EqualVT)
+}
+
+// listControllers returns the desired members and those that Raft still has, sorted by ID.
+func (c *Core) listControllers() []*wirev1.ControllerInfo {
+	controllers := append([]*wirev1.ControllerInfo{}, c.served.Controllers...)
+	for _, member := range c.log.membership.GetMembers() {
+		if findController(controllers, getController(member.RaftId)) == nil {
+			controllers = append(controllers, member.Controller)
+		}
+	}
+	slices.SortFunc(controllers, func(a, b *wirev1.ControllerInfo) int { return cmp.Compare(a.Id, b.Id) })
+	return controllers
+}
+
+func (c *Core) updatePeers() {
+	controllers := c.listControllers()
+	c.effects.Peers = controllers
+	for _, controller := range controllers {
+		if id := ids.Controller(controller.Id); id != c.config.Self {
+			c.findOrAddPeer(id).region = controller.Region
+		}
+	}
+}
+
+func (c *Core) sendMessage(receiver *peer, body *peerv1.Message) { c.sendEnvelope(receiver, body, nil) }
+
+func (c *Core) sendEnvelope(receiver *peer, body *peerv1.Message, raftMessage *raftpb.Message) {
+	body.EpochTag = c.EpochTag()
+	// A new counter would overwrite the evidence that the peer has not shown yet.
+	if receiver.status != nil {
+		body.DiskCounter = c.disk.counter
+	}
+	c.effects.Messages = append(c.effects.Messages, Message{Peer: receiver.id, Body: body, Raft: raftMessage})
+}
+
+func (c *Core) broadcastStatus() {
+	c.nextStatusAt = c.now.Add(statusInterval)
+	for _, peer := range c.peers {
+		c.sendStatus(peer)
+	}
+}
+
+func (c *Core) sendStatus(receiver *peer) {
+	metadata, member := c.disk.metadata, c.findMember(receiver.id)
+	status := &peerv1.Status{
+		Epoch:          metadata.Epoch,
+		RaftId:         metadata.RaftId,
+		Index:          c.served.Index,
+		Ready:          c.isReady(),
+		Quorum:         c.hasQuorum(),
+		DiskStalled:    c.isDiskStalled(),
+		WallMs:         c.config.Clock.Wall().UnixMilli(),
+		YourCounter:    receiver.counter,
+		YourRaftId:     member.GetRaftId(),
+		YourJoinToken:  member.GetJoinToken(),
+		NextGeneration: c.log.membership.GetNextGeneration(),
+	}
+	if c.canJoin() {
+		status.JoinToken = c.joinToken
+	}
+	c.sendMessage(receiver, &peerv1.Message{Body: &peerv1.Message_Status{Status: status}})
+}
+
+func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
+	wasReachable := c.isReachable(sender)
+	c.checkWitness(status.YourCounter)
+	sender.status, sender.heardAt, sender.index = status, c.now, status.Index
+	c.observeMembership(status)
+	c.verifyDisk()
+	c.observePeerIndex(sender, status.Index)
+	if !wasReachable {
+		c.sendStatus(sender)
+	}
+}

@@ -1,0 +1,276 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// recoveryGracePeriod covers the timeouts after which a dead leader counts as gone.
+	recoveryGracePeriod = 3 * time.Second
+	// recoveryTimeout bounds collecting the survivors' logs, unless a snapshot is being copied.
+	recoveryTimeout = 10 * time.Second
+	tailRetryDelay  = time.Second
+)
+
+// RecoveryReport describes a forced recovery, or what one would do.
+type RecoveryReport struct {
+	// Epoch is the new cluster epoch, and Index its first index.
+	Epoch, Index uint64
+	// Source names the survivor whose log is adopted.
+	Source string
+	// The entries after CommittedIndex, up to AdoptedIndex, were not known to be committed.
+	CommittedIndex, AdoptedIndex uint64
+	UncommittedWriteCount        int
+	// LastWrite is the zero value if there was none since genesis.
+	LastWrite AdoptedWrite
+	// Excluded names the controllers that are fenced at their first contact.
+	// ReachableExcluded is the part of them that is running now.
+	Excluded, ReachableExcluded []string
+}
+
+// AdoptedWrite identifies a write.
+type AdoptedWrite struct {
+	RequestID string
+	Index     uint64
+	Time      time.Time
+}
+
+type recoveryState struct {
+	self *wirev1.ControllerInfo
+	// survivors starts with this controller.
+	survivors []ids.Controller
+	dryRun    bool
+	done      func(RecoveryReport, error)
+	startedAt clock.Instant
+	deadline  clock.Instant
+	epochTag  uint64
+
+	// replies holds the other survivors' logs after the position after.
+	nonce   uint64
+	askedAt clock.Instant
+	after   position
+	replies map[ids.Controller]*peerv1.TailReply
+}
+
+// Recover starts a new cluster epoch from the most up-to-date log among the
+// named survivors, with this controller as its sole voter. The others then
+// rejoin. done is called exactly once, like Request.Done.
+func (c *Core) Recover(names []string, dryRun bool, done func(RecoveryReport, error)) {
+	c.readClock()
+	survivors, err := c.resolveSurvivors(names)
+	if err != nil {
+		done(RecoveryReport{}, err)
+		return
+	}
+	c.recovery = &recoveryState{
+		self:      findController(c.served.Controllers, c.config.Self),
+		survivors: survivors, dryRun: dryRun, done: done, epochTag: c.EpochTag(),
+		startedAt: c.now, deadline: c.now.Add(recoveryTimeout), askedAt: never,
+	}
+	c.advanceRecovery()
+}
+
+func (c *Core) resolveSurvivors(names []string) ([]ids.Controller, error) {
+	if c.recovery != nil || c.isSuspended() {
+		return nil, apierror.New(apierror.Conflict, "another recovery is in progress, or this controller is fenced")
+	}
+	own := findController(c.served.Controllers, c.config.Self)
+	if own == nil {
+		return nil, apierror.New(apierror.NotReady, "this controller holds no configuration that includes it; run the recovery on another survivor")
+	}
+	if !slices.Contains(names, own.Name) {
+		return nil, apierror.New(apierror.InvalidArgument, "survivors=%q must include this controller, %q", names, own.Name)
+	}
+	survivors := []ids.Controller{c.config.Self}
+	for _, name := range names {
+		i := slices.IndexFunc(c.served.Controllers, func(controller *wirev1.ControllerInfo) bool { return controller.Name == name })
+		if i < 0 {
+			return nil, apierror.New(apierror.InvalidArgument, "survivor %q is not a controller of this cluster", name)
+		}
+		if id := ids.Controller(c.served.Controllers[i].Id); !slices.Contains(survivors, id) {
+			survivors = append(survivors, id)
+		}
+	}
+	return survivors, nil
+}
+
+// checkQuorumLost returns an error while the cluster can still commit by itself.
+func (c *Core) checkQuorumLost() error {
+	if c.election.leader != raft.None || c.hasQuorum() ||
+		slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
+		return apierror.New(apierror.Conflict, "recovery is refused because a leader is reachable")
+	}
+	if c.countSpareVoters(nil) >= 0 {
+		return apierror.New(apierror.Conflict, "recovery is refused because a majority of voters is reachable and will elect a leader")
+	}
+	return nil
+}
+
+func (c *Core) advanceRecovery() {
+	recovery := c.recovery
+	if recovery == nil {
+		return
+	}
+	if c.catchUp.fetching {
+		recovery.deadline = c.now.Add(recoveryTimeout)
+	}
+	if c.EpochTag() != recovery.epochTag {
+		c.failRecovery(apierror.New(apierror.Conflict, "another controller has started cluster_epoch=%d", c.Epoch().GetNumber()))
+		return
+	}
+	if err := c.checkQuorumLost(); err != nil {
+		recovery.replies = nil
+		if c.renewal.quorumAt > recovery.startedAt || c.now.Sub(recovery.startedAt) >= recoveryGracePeriod {
+			c.failRecovery(err)
+		}
+		return
+	}
+	// A process that has just started cannot yet tell whether a leader exists.
+	missing := c.collectTails()
+	switch {
+	case missing == 0 && c.served.Index == recovery.after.index && c.witness.mayServe && !c.isDiskStalled():
+		c.finishRecovery()
+	case c.now < recovery.deadline:
+	case missing != 0:
+		c.failRecovery(apierror.New(apierror.Unavailable, "survivor %q did not supply its log within timeout=%s",
+			findController(c.served.Controllers, missing).GetName(), recoveryTimeout))
+	default:
+		c.failRecovery(apierror.New(apierror.Unavailable, "this controller's disk is full or stalled"))
+	}
+}
+
+func (c *Core) failRecovery(err error) {
+	if recovery := c.recovery; recovery != nil {
+		c.recovery = nil
+		recovery.done(RecoveryReport{}, err)
+	}
+}
+
+// collectTails returns a survivor whose log is still needed, or 0. One that
+// has committed more stays missing until catch-up has copied that.
+func (c *Core) collectTails() (missing ids.Controller) {
+	recovery, tail := c.recovery, c.history.getTail()
+	if recovery.replies == nil || recovery.after != tail {
+		recovery.nonce, recovery.after, recovery.askedAt = c.drawNonce(), tail, never
+		recovery.replies = make(map[ids.Controller]*peerv1.TailReply)
+	}
+	shouldAsk := c.now.Sub(recovery.askedAt) >= tailRetryDelay
+	for _, id := range recovery.survivors[1:] {
+		if reply := recovery.replies[id]; reply != nil && reply.CommittedIndex <= tail.index {
+			continue
+		}
+		missing = id
+		if shouldAsk {
+			recovery.askedAt = c.now
+			c.sendMessage(c.findOrAddPeer(id), &peerv1.Message{Body: &peerv1.Message_TailRequest{
+				TailRequest: &peerv1.TailRequest{Nonce: recovery.nonce, AfterIndex: tail.index, AfterTerm: tail.term},
+			}})
+		}
+	}
+	return missing
+}
+
+// readTail returns the Raft log after a committed position, or nil if the log
+// lacks that position and so holds nothing later that can have been committed.
+func (c *Core) readTail(after position) []*peerv1.Entry {
+	if term, err := c.log.Term(after.index); err != nil || term != after.term {
+		return nil
+	}
+	return c.readLogAfter(after.index)
+}
+
+func (c *Core) answerTailRequest(sender *peer, request *peerv1.TailRequest) {
+	reply := &peerv1.TailReply{Nonce: request.GetNonce(), CommittedIndex: c.history.getTail().index}
+	if reply.CommittedIndex <= request.GetAfterIndex() {
+		reply.Entries = c.readTail(position{request.GetAfterIndex(), request.GetAfterTerm()})
+	}
+	c.sendMessage(sender, &peerv1.Message{Body: &peerv1.Message_TailReply{TailReply: reply}})
+}
+
+func (c *Core) handleTailReply(sender *peer, reply *peerv1.TailReply) {
+	if recovery := c.recovery; recovery != nil && recovery.replies != nil && reply.GetNonce() == recovery.nonce {
+		recovery.replies[sender.id] = reply
+		c.advanceRecovery()
+	}
+}
+
+// selectTail returns the most up-to-date log by Raft's rule, its holder and its end.
+func (c *Core) selectTail() (tail []*peerv1.Entry, source ids.Controller, end position) {
+	recovery := c.recovery
+	source, end = c.config.Self, recovery.after
+	for _, id := range recovery.survivors {
+		candidate := recovery.replies[id].GetEntries()
+		if id == c.config.Self {
+			candidate = c.readTail(recovery.after)
+		}
+		if len(candidate) == 0 {
+			continue
+		}
+		if last := getPosition(candidate[len(candidate)-1]); last.term > end.term || last.term == end.term && last.index > end.index {
+			tail, source, end = candidate, id, last
+		}
+	}
+	return tail, source, end
+}
+
+func (c *Core) finishRecovery() {
+	recovery := c.recovery
+	tail, source, end := c.selectTail()
+	report := c.describeRecovery(tail, source, end)
+	c.recovery = nil
+	if recovery.dryRun {
+		recovery.done(report, nil)
+		return
+	}
+	c.config.Logger.Warn("forced recovery", "cluster_epoch", report.Epoch, "source", report.Source, "log_index", end.index)
+	epoch := NewEpoch(report.Epoch, c.config.Self, recovery.survivors, c.config.Random)
+	c.config.SignEpoch(epoch)
+	first := buildEpochEntry(epoch, end)
+	membership := buildMembership(recovery.self)
+	// One batch holds the adopted entries and the epoch, so a crash leaves all or nothing.
+	c.switchingEpoch = true
+	c.enterEpoch(epoch, membership.Members[0].RaftId, getPosition(first), membership)
+	c.markVerified()
+	c.appendOverlay(append(slices.Clip(tail), first), func() {
+		c.switchingEpoch = false
+		c.startRaft()
+		_ = c.raft.Campaign()
+		recovery.done(report, nil)
+	})
+}
+
+func (c *Core) describeRecovery(tail []*peerv1.Entry, source ids.Controller, end position) RecoveryReport {
+	controllers, number := c.listControllers(), c.disk.metadata.Epoch.GetNumber()+1
+	report := RecoveryReport{
+		Epoch: number, Index: number << epochShift, Source: findController(controllers, source).GetName(),
+		CommittedIndex: c.recovery.after.index, AdoptedIndex: end.index,
+	}
+	if last := c.served.LastWrite; last != nil {
+		report.LastWrite = AdoptedWrite{last.RequestId, last.Index, time.UnixMilli(last.TimeMs)}
+	}
+	for _, entry := range tail {
+		if proposal, err := replica.DecodeProposal(entry); err == nil && proposal != nil && !proposal.Abort {
+			report.UncommittedWriteCount++
+			report.LastWrite = AdoptedWrite{proposal.RequestId, entry.Index, time.UnixMilli(proposal.TimeMs)}
+		}
+	}
+	for _, controller := range controllers {
+		if id := ids.Controller(controller.Id); !slices.Contains(c.recovery.survivors, id) {
+			report.Excluded = append(report.Excluded, controller.Name)
+			if c.isReachable(c.findPeer(id)) {
+				report.ReachableExcluded = append(report.ReachableExcluded, controller.Name)
+			}
+		}
+	}
+	return report
+}

@@ -1,0 +1,330 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+const (
+	// quorumTimeout is how long a request outlives its arrival or the last proof of quorum.
+	quorumTimeout = 700 * time.Millisecond
+	// MaxWriteDuration and maxReadDuration end a request even while there is quorum.
+	MaxWriteDuration = 15 * time.Second
+	maxReadDuration  = 3 * time.Second
+	// forwardRetryDelay is when a write is sent again to the same leader. The request table drops the duplicate.
+	forwardRetryDelay = 3 * time.Second
+	regionTimeout     = 500 * time.Millisecond
+
+	maxRequestIDSize   = 256
+	maxCommandSize     = 64 << 20
+	maxOpenRequests    = 32768
+	maxOpenSize        = 256 << 20
+	maxRecordedResults = 16 << 20
+)
+
+// RequestKind says what a Request does after it has proved quorum.
+type RequestKind uint8
+
+const (
+	// KindWrite applies Command unless ID already has an outcome.
+	KindWrite RequestKind = iota
+	// KindAbort returns the outcome of ID, and commits an abort if it has none.
+	KindAbort
+	// KindRead waits until every earlier write is served.
+	KindRead
+)
+
+// Request is an operation that needs quorum.
+type Request struct {
+	Kind    RequestKind
+	ID      string
+	Command []byte
+	// Done is called exactly once, during an input or Flush. It must not block or call the Core.
+	Done func(Response)
+}
+
+// Response ends a Request. Err is set only if its outcome is not known to be committed.
+type Response struct {
+	Outcome       replica.Outcome
+	RegionDurable bool
+	Err           error
+}
+
+type requestPhase uint8
+
+const (
+	awaitingQuorum requestPhase = iota
+	awaitingApply
+	awaitingRegion
+	finished
+)
+
+type openRequest struct {
+	Request
+	phase     requestPhase
+	arrivedAt clock.Instant
+	// firstRound is the first round that starts after the arrival.
+	firstRound uint64
+	// required is what a read waits for.
+	required position
+	// A write may be in a log once proposal is set.
+	proposal    []byte
+	forwardTerm uint64
+	// changedAt is the last forwarding, then the time of the outcome.
+	changedAt clock.Instant
+	outcome   replica.Outcome
+}
+
+// requestState indexes open requests by phase. A list may still hold finished ones.
+type requestState struct {
+	all                         []*openRequest
+	unproved, reads, regionWait []*openRequest
+	unsent                      []*openRequest
+	writes                      map[string][]*openRequest
+	openCount, openSize         int
+	needsRound                  bool
+}
+
+// Submit starts request.
+func (c *Core) Submit(request Request) {
+	c.readClock()
+	if err := c.admitRequest(request); err != nil {
+		request.Done(Response{Err: err})
+		return
+	}
+	state := &c.requests
+	open := &openRequest{Request: request, arrivedAt: c.now, firstRound: c.renewal.sequence + 1}
+	state.all, state.unproved = append(state.all, open), append(state.unproved, open)
+	state.openCount, state.openSize, state.needsRound = state.openCount+1, state.openSize+len(request.Command), true
+}
+
+func (c *Core) admitRequest(request Request) error {
+	switch {
+	case request.Kind != KindRead && (request.ID == "" || len(request.ID) > maxRequestIDSize):
+		return apierror.New(apierror.InvalidArgument, "request ID has size=%d, expected 1 to %d bytes", len(request.ID), maxRequestIDSize)
+	case len(request.Command) > maxCommandSize:
+		return apierror.New(apierror.InvalidArgument, "transaction is too large: size=%d limit=%d", len(request.Command), maxCommandSize)
+	case c.election.leader == raft.None && c.countSpareVoters(nil) < 0 && c.now.Sub(c.startedAt) >= peerTimeout:
+		return c.explainRefusal()
+	case c.requests.openCount >= maxOpenRequests || c.requests.openSize+len(request.Command) > maxOpenSize:
+		return buildOverloadError("open requests: count=%d size=%d", c.requests.openCount, c.requests.openSize)
+	case request.Kind != KindRead && c.served.RequestCount >= maxRecordedResults && !c.hasExpiredResults():
+		return buildOverloadError("request IDs in the last hour: count=%d limit=%d", c.served.RequestCount, maxRecordedResults)
+	}
+	return nil
+}
+
+// hasExpiredResults reports whether the next write would shrink the request table.
+func (c *Core) hasExpiredResults() bool {
+	return c.getClusterTime()/int64(time.Millisecond) > c.served.NextExpiryMs
+}
+
+func buildOverloadError(format string, values ...any) error {
+	err := apierror.New(apierror.Overloaded, "too many "+format, values...)
+	err.RetryAfter = 100 * time.Millisecond
+	return err
+}
+
+// explainRefusal returns the error for a request that entered no log.
+func (c *Core) explainRefusal() error {
+	if !c.isReady() && slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
+		return apierror.New(apierror.NotReady, "the controller is joining the cluster")
+	}
+	return apierror.New(apierror.NoQuorum, "no leader with a majority is reachable: reachable_voters=%d voters=%d",
+		c.countVoters(c.isIntact), c.countVoters(func(*peerv1.Member) bool { return true }))
+}
+
+func (c *Core) finishRequest(request *openRequest, response Response) {
+	state := &c.requests
+	if request.phase == awaitingApply && request.Kind != KindRead {
+		if others := slices.DeleteFunc(state.writes[request.ID], func(other *openRequest) bool { return other == request }); len(others) > 0 {
+			state.writes[request.ID] = others
+		} else {
+			delete(state.writes, request.ID)
+		}
+	}
+	state.openCount, state.openSize = state.openCount-1, state.openSize-len(request.Command)
+	request.phase, request.Command, request.proposal = finished, nil, nil
+	request.Done(response)
+}
+
+// releaseRequests advances the requests that arrived before confirmed was sent.
+func (c *Core) releaseRequests(confirmed round) {
+	state := &c.requests
+	for len(state.unproved) > 0 && state.unproved[0].firstRound <= confirmed.sequence {
+		request := state.unproved[0]
+		state.unproved = state.unproved[1:]
+		switch {
+		case request.phase == finished:
+		case request.Kind == KindRead:
+			request.phase, request.required = awaitingApply, confirmed.required
+			state.reads = append(state.reads, request)
+		case c.isDiskStalled():
+			c.finishRequest(request, Response{Err: apierror.New(apierror.NotReady, "the controller's disk is full or stalled, and the write entered no log")})
+		default:
+			c.startWrite(request)
+		}
+	}
+	c.resolveReads()
+}
+
+func (c *Core) startWrite(request *openRequest) {
+	state := &c.requests
+	proposal, err := (&peerv1.Proposal{
+		RequestId: request.ID, TimeMs: c.getClusterTime() / int64(time.Millisecond),
+		OriginId: uint32(c.config.Self), Abort: request.Kind == KindAbort, Command: request.Command,
+	}).MarshalVT()
+	assertNoError(err)
+	if state.writes == nil {
+		state.writes = make(map[string][]*openRequest)
+	}
+	request.phase, request.proposal = awaitingApply, proposal
+	state.writes[request.ID] = append(state.writes[request.ID], request)
+	c.queueForward(request)
+}
+
+func (c *Core) queueForward(request *openRequest) {
+	request.forwardTerm, request.changedAt = c.getTerm(), c.now
+	c.requests.unsent = append(c.requests.unsent, request)
+}
+
+// forwardWrites sends the queued writes to the leader, in few messages.
+func (c *Core) forwardWrites() {
+	for unsent := c.requests.unsent; len(unsent) > 0; {
+		forward := &peerv1.Forward{Term: c.getTerm(), TimeMs: c.getClusterTime() / int64(time.Millisecond)}
+		for size := 0; len(unsent) > 0 && size < maxMessageSize; unsent = unsent[1:] {
+			if proposal := unsent[0].proposal; proposal != nil {
+				forward.Proposals, size = append(forward.Proposals, proposal), size+len(proposal)
+			}
+		}
+		if c.election.isLeader {
+			c.proposeForwarded(forward)
+		} else if leader := c.findPeer(getController(c.election.leader)); leader != nil {
+			c.sendMessage(leader, &peerv1.Message{Body: &peerv1.Message_Forward{Forward: forward}})
+		}
+	}
+	c.requests.unsent = nil
+}
+
+func (c *Core) proposeForwarded(forward *peerv1.Forward) {
+	if c.raft == nil || len(forward.GetProposals()) == 0 || forward.Term != c.getTerm() || c.isDiskStalled() ||
+		c.getClusterTime()/int64(time.Millisecond)-forward.TimeMs > MaxWriteDuration.Milliseconds() {
+		return
+	}
+	entries := make([]*raftpb.Entry, len(forward.Proposals))
+	for i, proposal := range forward.Proposals {
+		entries[i] = &raftpb.Entry{Data: proposal}
+	}
+	// The origin repeats a dropped proposal, or reports OUTCOME_UNKNOWN.
+	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(c.disk.metadata.RaftId), Entries: entries})
+}
+
+func (c *Core) resolveReads() {
+	state := &c.requests
+	for len(state.reads) > 0 && (state.reads[0].phase == finished || c.hasApplied(state.reads[0].required)) {
+		if request := state.reads[0]; request.phase != finished {
+			c.finishRequest(request, Response{Outcome: replica.Outcome{Index: c.served.Index}})
+		}
+		state.reads = state.reads[1:]
+	}
+}
+
+func (c *Core) resolveWrites(outcomes []replica.Outcome) {
+	state := &c.requests
+	for _, outcome := range outcomes {
+		for _, request := range state.writes[outcome.RequestID] {
+			request.phase, request.outcome, request.changedAt = awaitingRegion, outcome, c.now
+			state.regionWait = append(state.regionWait, request)
+		}
+		delete(state.writes, outcome.RequestID)
+	}
+	c.resolveRegionWaits()
+}
+
+func (c *Core) getRegion() string {
+	return findController(c.served.Controllers, c.config.Self).GetRegion()
+}
+
+// resolveRegionWaits answers the applied writes that another region holds, or will not hold soon.
+func (c *Core) resolveRegionWaits() {
+	if len(c.requests.regionWait) == 0 {
+		return
+	}
+	region, remoteIndex, remoteReachable := c.getRegion(), uint64(0), false
+	for _, peer := range c.peers {
+		if peer.region != region && c.isReachable(peer) {
+			remoteIndex, remoteReachable = max(remoteIndex, peer.index), true
+		}
+	}
+	c.requests.regionWait = slices.DeleteFunc(c.requests.regionWait, func(request *openRequest) bool {
+		outcome := request.outcome
+		durable := remoteIndex >= outcome.Index
+		if !durable && remoteReachable && outcome.Err == nil && c.now.Sub(request.changedAt) < regionTimeout {
+			return false
+		}
+		c.finishRequest(request, Response{Outcome: outcome, RegionDurable: durable})
+		return true
+	})
+}
+
+func (c *Core) observePeerIndex(sender *peer, index uint64) {
+	sender.index = max(sender.index, index)
+	c.resolveRegionWaits()
+}
+
+func (c *Core) notifyOrigins(origins []ids.Controller) {
+	for _, origin := range origins {
+		if peer := c.findPeer(origin); peer != nil && peer.region != c.getRegion() && !c.isSuspended() {
+			c.sendMessage(peer, &peerv1.Message{Body: &peerv1.Message_Applied{Applied: &peerv1.Applied{Index: c.served.Index}}})
+		}
+	}
+}
+
+// expireRequests ends the requests that have run out of time, and repeats writes that may be lost.
+func (c *Core) expireRequests() {
+	state := &c.requests
+	if len(state.all) == 0 {
+		return
+	}
+	c.resolveRegionWaits()
+	for _, request := range state.all {
+		if request.phase == awaitingQuorum || request.phase == awaitingApply {
+			c.checkDeadline(request)
+		}
+	}
+	isFinished := func(request *openRequest) bool { return request.phase == finished }
+	state.all, state.unproved = slices.DeleteFunc(state.all, isFinished), slices.DeleteFunc(state.unproved, isFinished)
+	state.reads = slices.DeleteFunc(state.reads, isFinished)
+}
+
+func (c *Core) checkDeadline(request *openRequest) {
+	elapsed := c.now.Sub(request.arrivedAt)
+	lostQuorum := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt)) >= quorumTimeout
+	var err error
+	switch {
+	case request.proposal == nil && lostQuorum:
+		err = c.explainRefusal()
+	case request.proposal == nil && elapsed >= maxReadDuration:
+		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
+	case request.proposal == nil:
+	case lostQuorum:
+		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
+	case elapsed >= MaxWriteDuration:
+		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
+	case c.election.leader != raft.None && c.renewal.quorumAt > request.changedAt &&
+		(c.getTerm() != request.forwardTerm || c.now.Sub(request.changedAt) >= forwardRetryDelay):
+		c.queueForward(request)
+	}
+	if err != nil {
+		c.finishRequest(request, Response{Err: err})
+	}
+}

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+// Role is a controller's part in Raft.
+type Role string
+
+// A controller moves from RoleJoining through RoleLearner to RoleVoter.
+const (
+	RoleVoter   Role = "voter"
+	RoleLearner Role = "learner"
+	RoleJoining Role = "joining"
+)
+
+// MemberStatus is what this controller knows about one controller.
+type MemberStatus struct {
+	ID                    ids.Controller
+	Name, Region, Address string
+	Role                  Role
+	Reachable, Ready      bool
+	// Index is the served index when the controller was last heard.
+	Index uint64
+}
+
+// Status is this controller's view of the cluster. It needs no quorum.
+type Status struct {
+	// Leader is 0 if none is known.
+	Leader             ids.Controller
+	Term, Index, Epoch uint64
+	DiskStalled        bool
+	// FailureTolerance is how many more voters may fail. It is negative without a majority.
+	FailureTolerance int
+	Members          []MemberStatus
+}
+
+// Status returns the current view.
+func (c *Core) Status() Status {
+	c.readClock()
+	status := Status{
+		Leader: getController(c.election.leader), Term: c.disk.hardState.Term, Index: c.served.Index,
+		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.countSpareVoters(nil),
+	}
+	for _, controller := range c.listControllers() {
+		id := ids.Controller(controller.Id)
+		entry := MemberStatus{ID: id, Name: controller.Name, Region: controller.Region, Address: controller.Address}
+		member := c.findMember(id)
+		raftID := member.GetRaftId()
+		if id == c.config.Self {
+			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
+		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
+			entry.Reachable, entry.Index, raftID = c.isReachable(peer), peer.index, peer.status.RaftId
+			entry.Ready = entry.Reachable && peer.status.Ready
+		}
+		entry.Role = getRole(member, raftID)
+		status.Members = append(status.Members, entry)
+	}
+	return status
+}
+
+func getRole(member *peerv1.Member, heldRaftID uint64) Role {
+	switch {
+	case member == nil || member.RaftId != heldRaftID:
+		return RoleJoining
+	case member.Learner:
+		return RoleLearner
+	default:
+		return RoleVoter
+	}
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+// A snapshot, which is also the backup format, is snapshotMagic, a
+// length-prefixed SnapshotHeader, the request records, the state machine's
+// bytes, and the SHA-256 digest of all that.
+const snapshotMagic = "holdfast snapshot 1\n"
+
+const (
+	// recordHeaderSize covers key, index, time, kind and the payload's length.
+	recordHeaderSize = 16 + 8 + 8 + 1 + 4
+	maxPayloadSize   = 64 << 20
+)
+
+// ErrCorruptSnapshot means that a snapshot or backup is damaged or truncated.
+var ErrCorruptSnapshot = errors.New("snapshot is corrupt")
+
+// Snapshot is an immutable view of a Replica.
+type Snapshot struct {
+	Header       *peerv1.SnapshotHeader
+	records      []requestRecord
+	writeMachine func(io.Writer) error
+}
+
+// Capture returns the current state in constant time.
+func (r *Replica) Capture() Snapshot {
+	return Snapshot{
+		Header: &peerv1.SnapshotHeader{
+			ClusterId: r.clusterID, Index: r.index, Term: r.term, TimeMs: r.timeMs,
+			RequestCount: uint64(len(r.requests.records)), LastWrite: r.lastWrite,
+		},
+		records:      r.requests.records,
+		writeMachine: r.machine.Capture(),
+	}
+}
+
+// Encode writes the snapshot. It may run concurrently with the Replica.
+func (s Snapshot) Encode(destination io.Writer) error {
+	digest := sha256.New()
+	// A bufio.Writer keeps its first error for Flush.
+	writer := bufio.NewWriter(io.MultiWriter(destination, digest))
+	_, _ = writer.WriteString(snapshotMagic)
+	if _, err := protodelim.MarshalTo(writer, s.Header); err != nil {
+		return err
+	}
+	var buffer []byte
+	for _, record := range s.records {
+		buffer = append(buffer[:0], record.key[:]...)
+		buffer = binary.BigEndian.AppendUint64(buffer, record.index)
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.timeMs))
+		buffer = binary.BigEndian.AppendUint32(append(buffer, byte(record.kind)), uint32(len(record.payload)))
+		buffer = append(buffer, record.payload...)
+		_, _ = writer.Write(buffer)
+	}
+	if err := s.writeMachine(writer); err != nil {
+		return err
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	_, err := destination.Write(digest.Sum(nil))
+	return err
+}
+
+// VerifySnapshot reads source to its end, checks its digest and returns its header.
+func VerifySnapshot(source io.Reader) (*peerv1.SnapshotHeader, error) {
+	return readSnapshot(source, func(*peerv1.SnapshotHeader, *bufio.Reader) error { return nil })
+}
+
+// Restore replaces the state with the snapshot in source, without publishing
+// it. After an error the Replica is unusable.
+func (r *Replica) Restore(source io.Reader) (*peerv1.SnapshotHeader, error) {
+	return readSnapshot(source, func(header *peerv1.SnapshotHeader, reader *bufio.Reader) error {
+		r.index, r.term, r.timeMs, r.lastWrite = header.Index, header.Term, header.TimeMs, header.LastWrite
+		r.requests = requestTable{}
+		for range header.RequestCount {
+			record, err := readRecord(reader)
+			if err != nil {
+				return err
+			}
+			r.requests.addRecord(record)
+		}
+		return r.machine.Restore(reader)
+	})
+}
+
+func readSnapshot(source io.Reader, readBody func(*peerv1.SnapshotHeader, *bufio.Reader) error) (*peerv1.SnapshotHeader, error) {
+	content := &trailerReader{source: bufio.NewReader(source)}
+	digest := sha256.New()
+	reader := bufio.NewReader(io.TeeReader(content, digest))
+	magic := make([]byte, len(snapshotMagic))
+	if _, err := io.ReadFull(reader, magic); err != nil || string(magic) != snapshotMagic {
+		return nil, errors.Join(fmt.Errorf("%w: prefix=%q expected=%q", ErrCorruptSnapshot, magic, snapshotMagic), err)
+	}
+	header := new(peerv1.SnapshotHeader)
+	decodeError := protodelim.UnmarshalFrom(reader, header)
+	if decodeError == nil {
+		decodeError = readBody(header, reader)
+	}
+	// A wrong digest explains a decode error, so it is reported first.
+	if _, err := io.Copy(io.Discard, reader); err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	if actual := digest.Sum(nil); !bytes.Equal(actual, content.trailer) {
+		return nil, fmt.Errorf("%w: sha256=%x expected=%x", ErrCorruptSnapshot, actual, content.trailer)
+	}
+	if decodeError != nil {
+		return nil, fmt.Errorf("decode snapshot: %w", decodeError)
+	}
+	return header, nil
+}
+
+func readRecord(reader io.Reader) (requestRecord, error) {
+	var header [recordHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return requestRecord{}, err
+	}
+	payloadSize := binary.BigEndian.Uint32(header[33:])
+	if payloadSize > maxPayloadSize {
+		return requestRecord{}, fmt.Errorf("request result is too large: size=%d limit=%d", payloadSize, maxPayloadSize)
+	}
+	record := requestRecord{
+		key:     requestKey(header[:16]),
+		index:   binary.BigEndian.Uint64(header[16:]),
+		timeMs:  int64(binary.BigEndian.Uint64(header[24:])),
+		kind:    outcomeKind(header[32]),
+		payload: make([]byte, payloadSize),
+	}
+	_, err := io.ReadFull(reader, record.payload)
+	return record, err
+}
+
+// trailerReader returns all of source except the digest at its end.
+type trailerReader struct {
+	source  *bufio.Reader
+	trailer []byte
+}
+
+func (r *trailerReader) Read(buffer []byte) (int, error) {
+	available, err := r.source.Peek(r.source.Size())
+	if len(available) > sha256.Size {
+		return r.source.Read(buffer[:min(len(buffer), len(available)-sha256.Size)])
+	}
+	r.trailer = bytes.Clone(available)
+	return 0, err
+}

@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// indexWaitTimeout is how long a read waits for min_index before its caller tries another controller.
+const indexWaitTimeout = 250 * time.Millisecond
+
+// WriteResult is the first result of a request ID. The local state includes it.
+type WriteResult struct {
+	Index  uint64
+	Result []byte
+	// RegionDurable means that controllers in two regions have applied the write.
+	RegionDurable bool
+}
+
+// servedIndex is the latest publication. superseded is closed by the next one.
+type servedIndex struct {
+	index       uint64
+	controllers []*wirev1.ControllerInfo
+	superseded  chan struct{}
+}
+
+// callCore runs start on the loop and waits until it, or a later input, calls its argument.
+func callCore[T any](ctx context.Context, n *Node, start func(done func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	n.enqueue(func() { start(func(value T) { results <- value }) })
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-n.ctx.Done():
+		err = context.Cause(n.ctx)
+	}
+	return result, err
+}
+
+func (n *Node) submit(ctx context.Context, request core.Request) core.Response {
+	response, err := callCore(ctx, n, func(done func(core.Response)) {
+		request.Done = done
+		n.core.Submit(request)
+	})
+	if err != nil && request.Kind == core.KindRead {
+		response.Err = apierror.New(apierror.Unavailable, "the read was interrupted: %v", err)
+	} else if err != nil {
+		response.Err = apierror.New(apierror.OutcomeUnknown, "the write was interrupted and may commit later: %v", err)
+	}
+	return response
+}
+
+func convertResponse(response core.Response) (WriteResult, error) {
+	outcome := response.Outcome
+	if response.Err != nil {
+		return WriteResult{}, response.Err
+	}
+	return WriteResult{Index: outcome.Index, Result: outcome.Result, RegionDurable: response.RegionDurable}, outcome.Err
+}
+
+// Write applies command, unless requestID got an outcome in the last hour, and
+// returns the first outcome. An error with an index is a committed rejection.
+// OUTCOME_UNKNOWN means that this attempt may still apply. Any other error
+// means that it entered no log.
+func (n *Node) Write(ctx context.Context, requestID string, command []byte) (WriteResult, error) {
+	response := n.submit(ctx, core.Request{Kind: core.KindWrite, ID: requestID, Command: command})
+	if response.Outcome.Aborted {
+		return WriteResult{}, apierror.New(apierror.Conflict, "a lookup has aborted this request ID, so it never applies").WithIndex(response.Outcome.Index)
+	}
+	return convertResponse(response)
+}
+
+// LookupWrite settles the outcome of requestID. If applied is false and err is
+// nil, an abort is committed at result.Index and the write will never apply.
+// Errors are as for Write.
+func (n *Node) LookupWrite(ctx context.Context, requestID string) (result WriteResult, applied bool, err error) {
+	response := n.submit(ctx, core.Request{Kind: core.KindAbort, ID: requestID})
+	result, err = convertResponse(response)
+	return result, err == nil && !response.Outcome.Aborted, err
+}
+
+// ReadIndex returns the served index once it includes every write that was acknowledged before the call.
+func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
+	response := n.submit(ctx, core.Request{Kind: core.KindRead})
+	return response.Outcome.Index, response.Err
+}
+
+// WaitForIndex waits briefly for the served index to reach minIndex, and otherwise returns STALE_REPLICA.
+func (n *Node) WaitForIndex(ctx context.Context, minIndex uint64) error {
+	served := n.served.Load()
+	if served.index >= minIndex {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, indexWaitTimeout)
+	defer cancel()
+	for ; served.index < minIndex; served = n.served.Load() {
+		select {
+		case <-served.superseded:
+		case <-ctx.Done():
+			return apierror.New(apierror.StaleReplica, "the controller is behind: index=%d min_index=%d", served.index, minIndex).WithIndex(served.index)
+		}
+	}
+	return nil
+}

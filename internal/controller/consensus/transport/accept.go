@@ -1,0 +1,102 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+// HandleConn serves an accepted connection until it ends, and closes it.
+func (t *Transport) HandleConn(secured *tls.Conn) {
+	conn := wire.NewConn(secured, limits)
+	defer conn.Close()
+	if err := t.serveConn(secured, conn); err != nil {
+		t.options.Logger.Debug("peer connection ended", "remote_address", secured.RemoteAddr(), "error", err)
+	}
+}
+
+func (t *Transport) serveConn(secured *tls.Conn, conn *wire.Conn) error {
+	peer, err := t.authenticate(secured)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(peer.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, conn.Close)
+
+	_ = secured.SetReadDeadline(time.Now().Add(idleTimeout))
+	_, payload, err := conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	_ = secured.SetReadDeadline(time.Time{})
+	hello := new(peerv1.Hello)
+	if err := hello.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	t.recordAddress(peer, hello.Address)
+	switch hello.Lane {
+	case peerv1.Lane_LANE_SNAPSHOT:
+		return t.sendSnapshot(secured, hello.EpochTag)
+	case peerv1.Lane_LANE_CONTROL, peerv1.Lane_LANE_LOG:
+	default:
+		return fmt.Errorf("unknown lane=%d", hello.Lane)
+	}
+
+	if replaced := peer.inbound[hello.Lane].Swap(conn); replaced != nil {
+		replaced.Close()
+	}
+	go func() {
+		for ctx.Err() == nil && conn.Send(wire.FrameSegment) == nil {
+			waitForTimeout(ctx, keepaliveInterval)
+		}
+	}()
+	id := ids.Controller(peer.info.Id)
+	err = t.receiveMessages(id, conn)
+	if peer.inbound[hello.Lane].CompareAndSwap(conn, nil) && hello.Lane == peerv1.Lane_LANE_CONTROL {
+		t.options.Disconnected(id)
+	}
+	return err
+}
+
+func (t *Transport) receiveMessages(sender ids.Controller, conn *wire.Conn) error {
+	for {
+		_, payload, err := conn.ReadFrame()
+		if err != nil {
+			return err
+		}
+		message := core.Message{Peer: sender, Body: new(peerv1.Message)}
+		if err := message.Body.UnmarshalVT(payload); err != nil {
+			return err
+		}
+		if encoded := message.Body.GetRaft(); encoded != nil {
+			message.Raft, message.Body.Body = new(raftpb.Message), nil
+			if err := proto.Unmarshal(encoded, message.Raft); err != nil {
+				return err
+			}
+		}
+		t.options.Receive(message)
+	}
+}
+
+func (t *Transport) sendSnapshot(secured *tls.Conn, epochTag uint64) error {
+	file, err := t.options.OpenSnapshot(epochTag)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := io.Copy(deadlineConn{secured}, file); err != nil {
+		return err
+	}
+	return secured.Close()
+}

@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+)
+
+// snapshotIdleTimeout bounds each read and write of a snapshot transfer.
+const snapshotIdleTimeout = 5 * time.Second
+
+func (t *Transport) dialTLS(ctx context.Context, address string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return wire.DialTLS(ctx, t.options.Network, address, t.credentials.Load().ClientTLS(wire.ProtocolPeer, pki.RoleController))
+}
+
+// dial connects to expected at address and sends hello.
+func (t *Transport) dial(expected *link, address string, hello *peerv1.Hello) (*wire.Conn, *tls.Conn, error) {
+	secured, err := t.dialTLS(expected.ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn := wire.NewConn(secured, limits)
+	actual, err := t.authenticate(secured)
+	if err == nil && actual != expected {
+		err = fmt.Errorf("address=%s belongs to controller_id=%d, expected %d", address, actual.info.Id, expected.info.Id)
+	}
+	if err == nil {
+		hello.Address = t.options.AdvertiseAddress
+		err = conn.SendMessage(hello)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return conn, secured, nil
+}
+
+func (t *Transport) recordAddress(peer *link, address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer.announcedAddress = address
+}
+
+// selectAddress alternates between the announced and the committed address, since either can be the outdated one.
+func (t *Transport) selectAddress(peer *link, failureCount int) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer.info.Address == "" || peer.announcedAddress != "" && failureCount%2 == 0 {
+		return peer.announcedAddress
+	}
+	return peer.info.Address
+}
+
+func waitForTimeout(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+func (t *Transport) maintainLane(peer *link, lane peerv1.Lane) {
+	for failureCount := 0; peer.ctx.Err() == nil; waitForTimeout(peer.ctx, redialDelay) {
+		address := t.selectAddress(peer, failureCount)
+		if address == "" {
+			continue
+		}
+		conn, secured, err := t.dial(peer, address, &peerv1.Hello{Lane: lane})
+		if err != nil {
+			if failureCount++; failureCount == 10 && lane == peerv1.Lane_LANE_CONTROL {
+				t.options.Logger.Warn("controller is unreachable", "controller", peer.info.Name, "error", err)
+			}
+			continue
+		}
+		failureCount = 0
+		stop := context.AfterFunc(peer.ctx, conn.Close)
+		peer.outbound[lane].Store(conn)
+		keepaliveCount := 0
+		for ; err == nil; keepaliveCount++ {
+			_ = secured.SetReadDeadline(time.Now().Add(idleTimeout))
+			_, _, err = conn.ReadFrame()
+		}
+		peer.outbound[lane].Store(nil)
+		conn.Close()
+		stop()
+		// A peer that refuses this controller would otherwise pay for ten handshakes a second.
+		if keepaliveCount == 1 {
+			waitForTimeout(peer.ctx, keepaliveInterval)
+		}
+	}
+}
+
+// discoverPeer finds the controller at address, so that a member with an empty
+// disk is not limited to the peers that know where it is.
+func (t *Transport) discoverPeer(address string) {
+	for ; t.ctx.Err() == nil && t.isJoining() && address != t.options.AdvertiseAddress; waitForTimeout(t.ctx, keepaliveInterval) {
+		secured, err := t.dialTLS(t.ctx, address)
+		if err != nil {
+			continue
+		}
+		peer, err := t.authenticate(secured)
+		_ = secured.NetConn().Close()
+		if err == nil {
+			t.recordAddress(peer, address)
+			return
+		}
+	}
+}
+
+func (t *Transport) isJoining() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.joining
+}
+
+// FetchSnapshot passes the snapshot file of a peer to consume, which verifies that it is complete.
+func (t *Transport) FetchSnapshot(source ids.Controller, epochTag uint64, consume func(io.Reader) error) error {
+	peer := t.findLink(source)
+	if peer == nil {
+		return fmt.Errorf("controller_id=%d is not a peer", source)
+	}
+	hello := &peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT, EpochTag: epochTag}
+	conn, secured, err := t.dial(peer, t.selectAddress(peer, 0), hello)
+	if err != nil {
+		conn, secured, err = t.dial(peer, t.selectAddress(peer, 1), hello)
+	}
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(peer.ctx, conn.Close)()
+	return consume(deadlineConn{secured})
+}
+
+// deadlineConn fails an operation that makes no progress for snapshotIdleTimeout.
+type deadlineConn struct{ conn *tls.Conn }
+
+func (c deadlineConn) Read(buffer []byte) (int, error) {
+	_ = c.conn.SetReadDeadline(time.Now().Add(snapshotIdleTimeout))
+	return c.conn.Read(buffer)
+}
+
+func (c deadlineConn) Write(content []byte) (int, error) {
+	_ = c.conn.SetWriteDeadline(time.Now().Add(snapshotIdleTimeout))
+	return c.conn.Write(content)
+}

@@ -1,0 +1,184 @@
+// Package transport carries messages and snapshots between controllers over mutual TLS.
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	keepaliveInterval = 500 * time.Millisecond
+	// idleTimeout replaces a connection to a silent peer, which TCP would retry for minutes.
+	idleTimeout = 3 * time.Second
+	dialTimeout = 2 * time.Second
+	redialDelay = 100 * time.Millisecond
+	// messageLaneCount counts LANE_CONTROL and LANE_LOG.
+	messageLaneCount = 2
+)
+
+// limits admit a whole uncommitted log in one frame. Peers are authenticated before their first frame.
+var limits = wire.Limits{MaxFrameSize: 256 << 20, MaxQueueSize: 64 << 20}
+
+// Options configures a Transport. The callbacks run on its goroutines.
+type Options struct {
+	Credentials      *pki.Credentials
+	AdvertiseAddress string
+	Network          wire.Network
+	Logger           *slog.Logger
+	// Joining means that there is no committed state to check peers against.
+	// Until FinishJoining, a certificate of the cluster's CA then admits an unknown controller.
+	Joining bool
+
+	Receive func(core.Message)
+	// Disconnected reports the end of a peer's control connection.
+	Disconnected func(ids.Controller)
+	// OpenSnapshot opens the file that a peer of the given cluster epoch may copy.
+	OpenSnapshot func(epochTag uint64) (io.ReadCloser, error)
+}
+
+// Transport keeps two outbound connections to each peer. It is safe for concurrent use.
+type Transport struct {
+	options     Options
+	ctx         context.Context
+	credentials atomic.Pointer[pki.Credentials]
+
+	// mutex is a leaf in every lock order.
+	mutex   sync.Mutex
+	joining bool
+	links   map[ids.Controller]*link
+}
+
+// link is the state for one peer. Cancelling ctx closes its connections in both directions.
+type link struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	// info is immutable except for Address.
+	info *wirev1.ControllerInfo
+	// announcedAddress is from the peer's last Hello. Transport.mutex guards it and info.Address.
+	announcedAddress  string
+	outbound, inbound [messageLaneCount]atomic.Pointer[wire.Conn]
+}
+
+// New returns a Transport that stops when ctx is done.
+func New(ctx context.Context, options Options) *Transport {
+	t := &Transport{options: options, ctx: ctx, joining: options.Joining, links: make(map[ids.Controller]*link)}
+	t.credentials.Store(options.Credentials)
+	if options.Joining {
+		for _, address := range options.Credentials.Controllers {
+			go t.discoverPeer(address)
+		}
+	}
+	return t
+}
+
+// SetCredentials replaces the certificates for later connections.
+func (t *Transport) SetCredentials(credentials *pki.Credentials) { t.credentials.Store(credentials) }
+
+// SetPeers replaces the committed controllers, and disconnects those that are gone or have new keys.
+func (t *Transport) SetPeers(controllers []*wirev1.ControllerInfo) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, existing := range t.links {
+		i := slices.IndexFunc(controllers, func(controller *wirev1.ControllerInfo) bool { return ids.Controller(controller.Id) == id })
+		switch {
+		case i >= 0 && existing.hasKeys(controllers[i].NodeKey, controllers[i].IssuerKey):
+			existing.info.Address = controllers[i].Address
+		case !t.joining:
+			existing.cancel()
+			delete(t.links, id)
+		}
+	}
+	for _, controller := range controllers {
+		if t.links[ids.Controller(controller.Id)] == nil && controller.Id != t.options.Credentials.ID {
+			t.addLink(controller.CloneVT())
+		}
+	}
+}
+
+// FinishJoining makes the next SetPeers drop every controller that it does not list.
+func (t *Transport) FinishJoining() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.joining = false
+}
+
+func (l *link) hasKeys(nodeKey, issuerKey []byte) bool {
+	return bytes.Equal(l.info.NodeKey, nodeKey) && bytes.Equal(l.info.IssuerKey, issuerKey)
+}
+
+// addLink requires mutex.
+func (t *Transport) addLink(info *wirev1.ControllerInfo) *link {
+	added := &link{info: info}
+	added.ctx, added.cancel = context.WithCancel(t.ctx)
+	t.links[ids.Controller(info.Id)] = added
+	go t.maintainLane(added, peerv1.Lane_LANE_CONTROL)
+	go t.maintainLane(added, peerv1.Lane_LANE_LOG)
+	return added
+}
+
+func (t *Transport) findLink(id ids.Controller) *link {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.links[id]
+}
+
+// authenticate returns the link of the controller at the other end of conn.
+func (t *Transport) authenticate(conn *tls.Conn) (*link, error) {
+	peer, err := pki.ReadPeer(conn.ConnectionState())
+	if err != nil {
+		return nil, err
+	}
+	if peer.Role != pki.RoleController || peer.ID == t.options.Credentials.ID {
+		return nil, fmt.Errorf("role=%s id=%d is not another controller", peer.Role, peer.ID)
+	}
+	isRevoked := slices.ContainsFunc(t.credentials.Load().RevokedIssuers, func(key []byte) bool { return bytes.Equal(key, peer.IssuerKey) })
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := t.links[ids.Controller(peer.ID)]
+	switch {
+	case found == nil && t.joining && !isRevoked:
+		return t.addLink(&wirev1.ControllerInfo{Id: peer.ID, Name: peer.Name, NodeKey: peer.PublicKey, IssuerKey: peer.IssuerKey}), nil
+	case found == nil || !found.hasKeys(peer.PublicKey, peer.IssuerKey):
+		return nil, fmt.Errorf("the keys of controller_id=%d name=%q are not in the committed configuration", peer.ID, peer.Name)
+	}
+	return found, nil
+}
+
+// Send queues message, or drops it if its connection is down. It does not block.
+func (t *Transport) Send(message core.Message) {
+	receiver := t.findLink(message.Peer)
+	if receiver == nil {
+		return
+	}
+	conn := receiver.outbound[message.Lane()].Load()
+	if conn == nil {
+		return
+	}
+	if message.Raft != nil {
+		encoded, err := proto.Marshal(message.Raft)
+		if err != nil {
+			t.options.Logger.Error("encode a Raft message", "error", err)
+			return
+		}
+		message.Body.Body = &peerv1.Message_Raft{Raft: encoded}
+	}
+	// An error closes the connection, and maintainLane replaces it.
+	_ = conn.SendMessage(message.Body)
+}
