@@ -129,6 +129,9 @@ func (s *Server) authorizeRead(ctx context.Context, minIndex uint64, linearizabl
 // authorizeDiagnosis is authorizeRead for operations that an operator needs
 // during an outage of any length.
 func (s *Server) authorizeDiagnosis(ctx context.Context, minIndex uint64) (state, error) {
+	if _, err := readPeer(ctx); err != nil {
+		return state{}, err
+	}
 	if _, err := s.Gateway.WaitForIndex(ctx, minIndex); err != nil {
 		return state{}, err
 	}

@@ -43,7 +43,7 @@ func (s *Server) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequ
 		status := presence[ids.Router(router.Id)]
 		response.Routers = append(response.Routers, &apiv1.RouterStatus{
 			Router: router, Online: status.Alive, Connected: status.Connected, Address: status.Address,
-			CircuitCount: uint32(status.CircuitCount), DeviceCount: uint32(status.DeviceCount),
+			CircuitCount: status.CircuitCount, DeviceCount: status.DeviceCount,
 		})
 	}
 	response.Routers, response.Truncated = selectItems(response.Routers, request, func(status *apiv1.RouterStatus) string { return status.Router.Name })
