@@ -231,10 +231,11 @@ func (c *Controller) Shutdown() {
 }
 
 // selectSuccessor returns the most up-to-date other voter, or "" if this
-// controller does not lead.
+// controller does not lead. It ignores Ready, which lags for a member that has
+// just restarted, as one has in a rolling restart.
 func selectSuccessor(status *apiv1.ClusterStatus) string {
 	candidates := slices.DeleteFunc(status.Members, func(member *apiv1.MemberStatus) bool {
-		return member.Leader || !member.Voter || !member.Reachable || !member.Ready
+		return member.Leader || !member.Voter || !member.Reachable
 	})
 	if status.Leader != status.Controller || len(candidates) == 0 {
 		return ""

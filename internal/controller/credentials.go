@@ -34,6 +34,7 @@ func (c *Controller) refreshCredentials() error {
 	c.credentials.Store(refreshed)
 	c.serverTLS.Store(refreshed.ServerTLS(protocols...))
 	c.gateway.Load().SetCredentials(refreshed)
+	c.node.SetCredentials(refreshed)
 	if path := c.options.Config.CredentialsFile; path != "" && !equalDER(refreshed.Chain[1:], current.Chain[1:]) {
 		// Only a restart with an empty data directory needs the file to be current.
 		if err := refreshed.Save(path); err != nil {
