@@ -57,6 +57,9 @@ func (a *application) newBlockCommand() *cobra.Command {
 				}
 				text.WriteLine("Blocked %s at %s.", arguments[0], strings.Join(response.Controllers, ", "))
 				text.WriteLine("The block is not yet committed. It survives restarts, and is committed when quorum returns.")
+				for _, name := range response.Unsaved {
+					text.WriteLine("Warning: %s enforces the block but could not store it on disk.", name)
+				}
 			})
 		}),
 	}

@@ -67,7 +67,7 @@ func (a *application) newRestoreCommand() *cobra.Command {
 		confirmed        bool
 	)
 	command := &cobra.Command{
-		Use: "restore -f FILE --config FILE --confirm", Short: "Rebuild a stopped controller from a backup, as the only member of a new epoch", Args: cobra.NoArgs,
+		Use: "restore -f FILE --config FILE --confirm", Short: "Rebuild a stopped controller from a backup, as the only voter of a new epoch", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			if !confirmed {
 				return newUsageError("a restore loses every write after the backup: pass --confirm to attest that all controllers are off")

@@ -18,7 +18,7 @@ const memberSyntax = "NAME,REGION,HOST:PORT"
 func (a *application) newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Create, inspect and change the set of controllers",
 		a.newInitCommand(), a.newStatusCommand(), a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
-		a.newRecoverCommand(), a.newRotateSigningKeyCommand())
+		a.newRecoverCommand(), a.newRotateSigningKeyCommand(), a.newRotateCACommand(), a.newRetireCACommand())
 }
 
 func parseMember(text, metricsAddress string) (bootstrap.Member, error) {
@@ -143,21 +143,4 @@ func (a *application) newTransferLeaderCommand() *cobra.Command {
 			return a.writeSummary(output.Object{response}, "%s is the leader.", response.Leader)
 		}),
 	}
-}
-
-func (a *application) newRotateSigningKeyCommand() *cobra.Command {
-	var request apiv1.RotateSigningKeyRequest
-	command := &cobra.Command{
-		Use: "rotate-signing-key NAME", Short: "Replace the key with which a controller signs session tokens", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
-			request.Controller = arguments[0]
-			response, err := api.RotateSigningKey(ctx, &request)
-			if err != nil {
-				return err
-			}
-			return a.writeSummary(output.Object{response}, "%s signs with key %s from index %d.", request.Controller, response.KeyId, response.Index)
-		}),
-	}
-	command.Flags().BoolVar(&request.RevokePrevious, "revoke-previous", false, "also invalidate the sessions that the previous key signed")
-	return command
 }

@@ -47,10 +47,14 @@ func writeRecovery(text *output.Text, response *apiv1.RecoverResponse, dryRun bo
 	} else {
 		text.WriteLine("Last adopted write:  index %d, request ID %q, at %s", response.LastWriteIndex, response.LastWriteRequestId, formatTime(response.LastWriteTimeMs))
 	}
-	text.WriteLine("Removed controllers: %s", strings.Join(response.Removed, ", "))
+	text.WriteLine("Uncommitted writes:  %d adopted", response.UncommittedWriteCount)
+	text.WriteLine("No longer voting:    %s", strings.Join(response.Removed, ", "))
+	for _, name := range response.ReachableRemoved {
+		text.WriteLine("Warning: %s is running and reachable, but is not named in --survivors", name)
+	}
 	if dryRun {
 		text.WriteLine("Dry run: nothing changed. Replace --dry-run with --confirm to recover.")
 	} else {
-		text.WriteLine("Recovered. Restore failure tolerance with holdfast cluster add.")
+		text.WriteLine("Recovered. Restart each excluded controller with an empty data directory, or replace it with cluster remove and cluster add.")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +48,9 @@ type application struct {
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	// A repeated signal ends the process at once, but not the duplicate that a
+	// signal to the process group causes.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	a := &application{format: output.Table, stdin: stdin, stdout: stdout, stderr: stderr}
 	root := a.newRootCommand()
@@ -163,7 +166,9 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 		if err != nil {
 			return err
 		}
-		err = run(command.Context(), api, arguments)
+		if err = run(command.Context(), api, arguments); err == nil && isRenewalDue(api.Credentials()) {
+			a.renewCertificate(command.Context(), api)
+		}
 		// A local failure must not turn an acknowledged write into a nonzero exit code.
 		if closeError := api.Close(); closeError != nil {
 			fmt.Fprintln(a.stderr, "holdfast: warning:", closeError)

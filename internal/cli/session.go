@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -23,16 +25,27 @@ func (a *application) newLoginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if response.RenewCertificate {
-				if _, err := api.RenewCertificate(ctx); err != nil {
-					a.newLogger().Warn("certificate renewal failed", "error", err)
-				}
+			// withClient renews a certificate that is due by the local clock.
+			if response.RenewCertificate && !isRenewalDue(api.Credentials()) {
+				a.renewCertificate(ctx, api)
 			}
 			return a.writeSummary(output.Object{response}, "%s", response.Token)
 		}),
 	}
 	addIDTokenFlag(command, &idTokenFile)
 	return command
+}
+
+// isRenewalDue uses the local clock as a hint only: controllers decide validity.
+func isRenewalDue(credentials *pki.Credentials) bool {
+	_, notAfter, err := credentials.ReadValidity()
+	return err == nil && time.Until(notAfter) < pki.RenewalWindow
+}
+
+func (a *application) renewCertificate(ctx context.Context, api *client.Client) {
+	if _, err := api.RenewCertificate(ctx); err != nil {
+		a.newLogger().Warn("certificate renewal failed", "error", err)
+	}
 }
 
 func (a *application) newServicesCommand() *cobra.Command {

@@ -90,7 +90,7 @@ func TestEnrollmentTokensAndKeys(t *testing.T) {
 
 	t.Log("a key grants its attributes until it is used up or expires")
 	key := createToken("--key", "site-12", "--attribute", "scanner", "--max-uses", "2")
-	enroll(key, "takeover", "--name", "server").requireExit(exitPermissionDenied)
+	enroll(key, "takeover", "--name", "server").requireExit(exitFailure).requireOutput("CONFLICT")
 	for _, name := range []string{"device-1", "device-2"} {
 		enroll(key, name, "--name", name).requireExit(0)
 		requireNames(t, decodeOutput[listDocument](c.runAs(name, "services")).Items, "wms")

@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bufio"
+	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -45,7 +48,11 @@ func TestStreamSurvivesLossOfOwnerPathAndBackupPath(t *testing.T) {
 		})
 	}
 
-	// The old owner wakes with a record of the circuit on a dead path.
+	// The old owner wakes with a record of the circuit on a dead path. With one
+	// transit router left the current owner has nothing to command, so any obeyed
+	// command would be the old owner's.
+	const obeyedMetric = `holdfast_router_circuit_events_total{event="command_obeyed"}`
+	obeyedCount := readMetric(t, c.findNode("edge-1"), obeyedMetric)
 	c.findNode(original.Owner).resume()
 	c.waitForQuorum(c.findNode(original.Owner))
 	for range 10 {
@@ -56,6 +63,23 @@ func TestStreamSurvivesLossOfOwnerPathAndBackupPath(t *testing.T) {
 			t.Fatalf("circuits = %+v after %s resumed, expected %+v", circuits, original.Owner, current)
 		}
 	}
+	if count := readMetric(t, c.findNode("edge-1"), obeyedMetric); count != obeyedCount {
+		t.Errorf("obeyed command count = %s after %s resumed, expected %s", count, original.Owner, obeyedCount)
+	}
+}
+
+func readMetric(t *testing.T, source *node, series string) string {
+	t.Helper()
+	response, err := http.Get("http://" + source.Metrics + "/metrics")
+	requireNoError(t, err)
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if value, found := strings.CutPrefix(lines.Text(), series+" "); found {
+			return value
+		}
+	}
+	t.Fatalf("%s has no series %s", source.Name, series)
+	return ""
 }
 
 func TestStreamSurvivesTransitCrashWithNoController(t *testing.T) {

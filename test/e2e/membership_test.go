@@ -181,12 +181,16 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 	}
 	killNodes(lost...)
 
-	for index, name := range []string{"c6", "c7", "c8"} {
-		c.addController(name, "south")
-		c.waitForVoters(3 + index)
-	}
+	t.Log("c1 rejoins with an empty disk, and new members replace c2 and c3")
+	c.runAsAdmin("cluster", "remove", "c2").requireExit(0)
+	c.runAsAdmin("cluster", "remove", "c3").requireExit(0)
+	requireNoError(t, os.RemoveAll(lost[0].DataDirectory))
+	c.startNodes(lost[0])
+	c.waitForVoters(3)
+	newMajority := []*node{lost[0], c.addController("c6", "south"), c.addController("c7", "south")}
+	c.waitForVoters(5)
 	killNodes(survivors...)
-	c.waitForQuorum(c.Controllers[5:]...)
+	c.waitForQuorum(newMajority...)
 	requireNames(t, c.listItems("services", "--linearizable"), "wms", "before-fire", "after-fire")
 	waitForEcho(t, service.proxyAddress)
 	stream.requireProgress("the stream survived the recovery")
@@ -217,8 +221,13 @@ func TestBackupWithoutQuorumAndRestore(t *testing.T) {
 	requireNoError(t, os.RemoveAll(restored.DataDirectory))
 	runHoldfast(t, restore...).requireExit(0)
 	c.startNodes(restored)
-	c.waitForVoters(1)
+	c.waitForQuorum(restored)
 	c.createService("after-restore").requireExit(0)
+	for _, controller := range c.Controllers[1:] {
+		requireNoError(t, os.RemoveAll(controller.DataDirectory))
+		c.startNodes(controller)
+	}
+	c.waitForVoters(5)
 	requireNames(t, c.listItems("services"), "wms", "saved", "after-restore")
 	waitForEcho(t, service.proxyAddress)
 }
