@@ -41,3 +41,6 @@ to it. A false alarm under CPU starvation then costs a path switch, and no hands
   (about 1 seed in 1,500). A backup must now be node-disjoint.
 - A pair's digest travels on one path. If that one was a black hole, the egress expired idle circuits whose own paths
   were intact. The egress now asks for an inventory on each circuit's own path 10 s before it would expire it.
+- An owner whose view lagged handed out a new backup through the router that had just died. The ingress found it
+  broken but waited 10 s to ask again, because the owner's topology version changes only when a link comes up
+  (1% of seeds). New backups are now probed at once, and a broken one is replaced after 500 ms.

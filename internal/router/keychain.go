@@ -80,14 +80,16 @@ func (k *keychain) TrustRoots(roots [][]byte) {
 	}
 }
 
-// RenewIfDue asks for a new certificate when the current one nears its expiry.
-func (k *keychain) RenewIfDue(now clock.Instant, pool *control.Pool) {
+// RenewIfDue asks for a new certificate when the current one nears its expiry
+// or predates a rotation of the CA.
+func (k *keychain) RenewIfDue(now clock.Instant, pool *control.Pool, config *wirev1.RouterConfig) {
 	if now < k.checkAt {
 		return
 	}
 	k.checkAt = now.Add(renewalCheckInterval/2 + rand.N(renewalCheckInterval))
 	clusterTime := pool.ClusterTime()
-	if _, notAfter, err := k.Credentials().ReadValidity(); err != nil || clusterTime.IsZero() || notAfter.Sub(clusterTime) > pki.RenewalWindow {
+	_, notAfter, err := k.Credentials().ReadValidity()
+	if err != nil || clusterTime.IsZero() || !pki.IsRenewalDue(notAfter, clusterTime, config.GetRenewBeforeMs()) {
 		return
 	}
 	pool.Call(control.Call{

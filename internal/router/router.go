@@ -65,6 +65,7 @@ type Router struct {
 	workers  sync.WaitGroup
 
 	keychain *keychain
+	memory   *control.Memory
 	pool     *control.Pool
 	links    *link.Manager
 	circuits *switchboard.Switchboard
@@ -90,7 +91,7 @@ func Start(options Options) (*Router, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	incarnation := ids.Incarnation(rand.Uint64() | 1)
-	r := &Router{address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), listener: listener, stop: stop}
+	r := &Router{address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), listener: listener, stop: stop, memory: memory}
 	r.keychain = newKeychain(credentials, options.CredentialsFile, logger)
 	r.pool = control.NewPool(ctx, control.Options{
 		Incarnation: incarnation, Address: r.address, Network: network, Clock: cmp.Or[clock.Clock](options.Clock, clock.System{}),
@@ -134,7 +135,7 @@ func (r *Router) runTicks(ctx context.Context) {
 		r.pool.Tick(now)
 		r.circuits.Tick()
 		r.devices.Tick(now)
-		r.keychain.RenewIfDue(now, r.pool)
+		r.keychain.RenewIfDue(now, r.pool, r.memory.Config())
 	}
 }
 

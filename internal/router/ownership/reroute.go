@@ -145,11 +145,12 @@ func (t *Ingress) acceptReroute(now clock.Instant, request *rerouteRequest, seal
 		t.releaseTicket(circuit.repair.offer)
 		circuit.repair.offer, circuit.repair.offerNonce = offer, t.lastNonce
 	}
+	// The owner may not know yet of the failure that caused the request, so a
+	// probe decides, and a backup that turns out broken is replaced soon.
+	circuit.repair.topologyVersion = ^circuit.owner.state.TopologyVersion
 	for _, path := range offer.paths {
-		if path != circuit.path && path.broken {
-			// The controller believes in it, and a probe decides.
+		if path != circuit.path && (path.broken || !path.watched) {
 			t.probePath(now, path)
-			circuit.repair.topologyVersion = ^circuit.owner.state.TopologyVersion
 		}
 	}
 	t.repairCircuit(now, circuit)

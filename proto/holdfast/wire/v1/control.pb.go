@@ -878,7 +878,9 @@ type RouterConfig struct {
 	Peers       []*LinkPeer            `protobuf:"bytes,7,rep,name=peers,proto3" json:"peers,omitempty"`
 	Hosted      []*HostedTerminator    `protobuf:"bytes,8,rep,name=hosted,proto3" json:"hosted,omitempty"`
 	// DER root certificates that the cluster trusts.
-	Roots         [][]byte `protobuf:"bytes,9,rep,name=roots,proto3" json:"roots,omitempty"`
+	Roots [][]byte `protobuf:"bytes,9,rep,name=roots,proto3" json:"roots,omitempty"`
+	// A certificate issued before this cluster time should be renewed.
+	RenewBeforeMs int64 `protobuf:"varint,10,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *RouterConfig) GetRoots() [][]byte {
 		return x.Roots
 	}
 	return nil
+}
+
+func (x *RouterConfig) GetRenewBeforeMs() int64 {
+	if x != nil {
+		return x.RenewBeforeMs
+	}
+	return 0
 }
 
 type ControllerInfo struct {
@@ -3268,7 +3277,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rcluster_epoch\x18\t \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12)\n" +
 	"\x10topology_version\x18\n" +
 	" \x01(\x04R\x0ftopologyVersion\x12\x16\n" +
-	"\x06region\x18\v \x01(\tR\x06region\"\xce\x02\n" +
+	"\x06region\x18\v \x01(\tR\x06region\"\xf6\x02\n" +
 	"\fRouterConfig\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3278,7 +3287,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vcontrollers\x18\x06 \x03(\v2 .holdfast.wire.v1.ControllerInfoR\vcontrollers\x120\n" +
 	"\x05peers\x18\a \x03(\v2\x1a.holdfast.wire.v1.LinkPeerR\x05peers\x12:\n" +
 	"\x06hosted\x18\b \x03(\v2\".holdfast.wire.v1.HostedTerminatorR\x06hosted\x12\x14\n" +
-	"\x05roots\x18\t \x03(\fR\x05roots\"\xc3\x01\n" +
+	"\x05roots\x18\t \x03(\fR\x05roots\x12&\n" +
+	"\x0frenew_before_ms\x18\n" +
+	" \x01(\x03R\rrenewBeforeMs\"\xc3\x01\n" +
 	"\x0eControllerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -405,6 +405,7 @@ func (m *RouterConfig) CloneVT() *RouterConfig {
 	r.Region = m.Region
 	r.Transit = m.Transit
 	r.Draining = m.Draining
+	r.RenewBeforeMs = m.RenewBeforeMs
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerInfo, len(rhs))
 		for k, v := range rhs {
@@ -2261,6 +2262,9 @@ func (this *RouterConfig) EqualVT(that *RouterConfig) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.RenewBeforeMs != that.RenewBeforeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4407,6 +4411,11 @@ func (m *RouterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewBeforeMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Roots) > 0 {
 		for iNdEx := len(m.Roots) - 1; iNdEx >= 0; iNdEx-- {
@@ -7104,6 +7113,9 @@ func (m *RouterConfig) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RenewBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10135,6 +10147,25 @@ func (m *RouterConfig) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Roots = append(m.Roots, make([]byte, postIndex-iNdEx))
 			copy(m.Roots[len(m.Roots)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewBeforeMs", wireType)
+			}
+			m.RenewBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
