@@ -24,3 +24,9 @@ while running. The old root cross-signs the new one, so the order in which nodes
 At first a client refused every server whose certificate came from a removed controller. But that controller also certified its share
 of the routers, and a forced recovery removes three controllers at once: devices would have refused most routers just after a fire.
 The list now applies to controllers only. Impersonating a router to a device ends with a rotation of the CA.
+
+## Refusing an HTTP client's certificate
+
+The handshake used to refuse a foreign certificate. In TLS 1.3 the client has finished by then, so its first write raced with the
+alert: under `-race` on 2 cores, 7 of 48 calls reported `UNAVAILABLE` (connection reset) in place of `UNAUTHENTICATED`. The API now
+completes the handshake, treats the connection as anonymous and answers with an HTTP error that names the cause.

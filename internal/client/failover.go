@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -258,8 +257,7 @@ func describeUnreachable(causes []error) error {
 	messages := make([]string, len(causes))
 	for index, cause := range causes {
 		messages[index] = cause.Error()
-		alert, ok := errors.AsType[*net.OpError](cause)
-		if errors.Is(cause, pki.ErrUntrusted) || ok && alert.Op == "remote error" {
+		if errors.Is(cause, pki.ErrUntrusted) {
 			code = apierror.Unauthenticated
 		}
 	}

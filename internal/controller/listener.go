@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxAnonymousConnections bounds the HTTP connections with no client certificate.
+	// maxAnonymousConnections bounds the HTTP connections with no valid client certificate.
 	maxAnonymousConnections = 2048
 	maxHeaderSize           = 16 << 10
 	maxStreamsPerConnection = 2048
@@ -47,15 +47,15 @@ func (c *Controller) startListener() (err error) {
 		return fmt.Errorf("listen on %s: %w", c.options.Config.ListenAddress, err)
 	}
 	httpConns := &handoffListener{
-		address: c.listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{}), anonymous: map[net.Conn]struct{}{},
+		address: c.listener.Addr(), conns: make(chan callerConn), closed: make(chan struct{}), anonymous: map[net.Conn]struct{}{},
 	}
 	c.apiServer = &http.Server{
 		Handler: c.api.NewHandler(),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: transferTimeout, WriteByteTimeout: transferTimeout,
 		},
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return api.WithConnection(ctx, conn.(*tls.Conn).ConnectionState())
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+			return api.WithCaller(ctx, httpConns.lastCaller)
 		},
 		ConnState: httpConns.observeState,
 	}
@@ -73,7 +73,8 @@ func (c *Controller) startListener() (err error) {
 			case wire.ProtocolPeer:
 				c.node.HandleConn(conn)
 			default:
-				httpConns.handOff(conn)
+				peer, err := c.credentials.Load().VerifyPeer(conn.ConnectionState())
+				httpConns.handOff(conn, api.Caller{Peer: peer, Err: err})
 			}
 		})
 	})
@@ -107,24 +108,32 @@ func (c *Controller) startLocalSocket() error {
 	return nil
 }
 
+type callerConn struct {
+	conn   *tls.Conn
+	caller api.Caller
+}
+
 // handoffListener passes completed handshakes to an http.Server.
 type handoffListener struct {
 	address   net.Addr
-	conns     chan net.Conn
+	conns     chan callerConn
 	closed    chan struct{}
 	closeOnce sync.Once
+	// lastCaller belongs to the last accepted connection. http.Server calls
+	// Accept and ConnContext alternately, in one goroutine.
+	lastCaller api.Caller
 
 	// mutex is a leaf in every lock order.
 	mutex     sync.Mutex
 	anonymous map[net.Conn]struct{}
 }
 
-func (l *handoffListener) handOff(conn *tls.Conn) {
-	if len(conn.ConnectionState().PeerCertificates) == 0 {
+func (l *handoffListener) handOff(conn *tls.Conn, caller api.Caller) {
+	if caller.Err != nil {
 		l.admitAnonymous(conn)
 	}
 	select {
-	case l.conns <- conn:
+	case l.conns <- callerConn{conn, caller}:
 	case <-l.closed:
 		_ = conn.NetConn().Close()
 	}
@@ -155,8 +164,9 @@ func (l *handoffListener) observeState(conn net.Conn, state http.ConnState) {
 
 func (l *handoffListener) Accept() (net.Conn, error) {
 	select {
-	case conn := <-l.conns:
-		return conn, nil
+	case accepted := <-l.conns:
+		l.lastCaller = accepted.caller
+		return accepted.conn, nil
 	case <-l.closed:
 		return nil, net.ErrClosed
 	}

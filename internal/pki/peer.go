@@ -61,8 +61,16 @@ type Peer struct {
 	IssuerKey []byte
 }
 
-// ReadPeer returns the peer of a handshake that used a configuration from this package.
+// ReadPeer returns the peer of a handshake that used a configuration from this
+// package. For HTTP, use VerifyPeer.
 func ReadPeer(state tls.ConnectionState) (Peer, error) {
+	if isHTTP(state) {
+		return Peer{}, errors.New("an HTTP handshake does not verify its client")
+	}
+	return parsePeer(state)
+}
+
+func parsePeer(state tls.ConnectionState) (Peer, error) {
 	chain := state.PeerCertificates
 	if len(chain) == 0 {
 		return Peer{}, ErrNoCertificate

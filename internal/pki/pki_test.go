@@ -123,6 +123,19 @@ func TestHandshakeAcceptance(t *testing.T) {
 	}
 }
 
+func TestHTTPClientIsVerifiedAfterTheHandshake(t *testing.T) {
+	_, controller, _ := createCluster()
+	_, _, foreignDevice := createCluster()
+	foreignDevice.ClusterID, foreignDevice.Roots = controller.ClusterID, controller.Roots
+	state := must(runHandshake(t, foreignDevice.ClientTLS(ProtocolHTTP2, RoleController), controller.ServerTLS(ProtocolHTTP2)))
+	if _, err := controller.VerifyPeer(state); !errors.Is(err, ErrUntrusted) {
+		t.Errorf("VerifyPeer: error = %v, expected %v", err, ErrUntrusted)
+	}
+	if peer, err := ReadPeer(state); err == nil {
+		t.Errorf("ReadPeer returned the unverified peer %+v", peer)
+	}
+}
+
 func TestStandardVerifierAcceptsController(t *testing.T) {
 	root, controller, _ := createCluster()
 	pool := x509.NewCertPool()

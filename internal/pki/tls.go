@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"slices"
@@ -41,7 +42,7 @@ func newClientConfig(protocol string, verify func(tls.ConnectionState) error) *t
 // that has expectedRole and speaks protocol.
 func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config {
 	config := newClientConfig(protocol, func(state tls.ConnectionState) error {
-		peer, err := c.verifyPeer(state)
+		peer, err := c.VerifyPeer(state)
 		if err != nil {
 			return err
 		}
@@ -56,34 +57,37 @@ func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config 
 }
 
 // ServerTLS returns a configuration that accepts clients of this cluster with
-// any role. The caller checks the role against the negotiated protocol. Only
-// HTTP clients may omit their certificate.
+// any role. The caller checks the role against the negotiated protocol.
+//
+// It accepts any HTTP client, and the caller must call VerifyPeer. In TLS 1.3 a
+// client learns of a refused certificate only by a race with the reset that
+// follows, whereas an HTTP error always reaches it.
 func (c *Credentials) ServerTLS(protocols ...string) *tls.Config {
 	config := newTLSConfig(protocols)
 	config.Certificates = []tls.Certificate{c.buildTLSCertificate()}
 	config.ClientAuth = tls.RequestClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		protocol := state.NegotiatedProtocol
-		if protocol == "" {
-			protocol = ProtocolHTTP1
-		}
-		if !slices.Contains(protocols, protocol) {
+		if !slices.Contains(protocols, cmp.Or(state.NegotiatedProtocol, ProtocolHTTP1)) {
 			return fmt.Errorf("client offered none of the protocols %q", protocols)
 		}
-		if len(state.PeerCertificates) == 0 && (protocol == ProtocolHTTP1 || protocol == ProtocolHTTP2) {
+		if isHTTP(state) {
 			return nil
 		}
-		_, err := c.verifyPeer(state)
+		_, err := c.VerifyPeer(state)
 		return err
 	}
 	return config
+}
+
+func isHTTP(state tls.ConnectionState) bool {
+	return slices.Contains([]string{"", ProtocolHTTP1, ProtocolHTTP2}, state.NegotiatedProtocol)
 }
 
 // PinnedClientTLS returns a configuration with no client certificate that
 // accepts only a controller whose chain leads to one of pins.
 func PinnedClientTLS(protocol string, pins []Fingerprint) *tls.Config {
 	return newClientConfig(protocol, func(state tls.ConnectionState) error {
-		peer, err := ReadPeer(state)
+		peer, err := parsePeer(state)
 		if err != nil {
 			return err
 		}
@@ -101,15 +105,19 @@ func (c *Credentials) buildTLSCertificate() tls.Certificate {
 	return tls.Certificate{Certificate: c.Chain, PrivateKey: c.Key}
 }
 
-func (c *Credentials) verifyPeer(state tls.ConnectionState) (Peer, error) {
-	peer, err := ReadPeer(state)
+// VerifyPeer returns the peer of a handshake if its chain belongs to this cluster.
+func (c *Credentials) VerifyPeer(state tls.ConnectionState) (Peer, error) {
+	peer, err := parsePeer(state)
 	if err != nil {
 		return Peer{}, err
 	}
 	if peer.ClusterID != c.ClusterID {
 		return Peer{}, fmt.Errorf("%w: peer is in cluster %q, expected %q", ErrUntrusted, peer.ClusterID, c.ClusterID)
 	}
-	return peer, verifyChain(state.PeerCertificates, c.Roots)
+	if err := verifyChain(state.PeerCertificates, c.Roots); err != nil {
+		return Peer{}, err
+	}
+	return peer, nil
 }
 
 func (c *Credentials) isIssuerRevoked(issuerKey []byte) bool {

@@ -3,7 +3,6 @@ package api
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net/http"
 	"time"
@@ -48,7 +47,7 @@ type Server struct {
 }
 
 // NewHandler returns the routes of the TLS listener. Each request's context
-// must derive from WithConnection.
+// must derive from WithCaller.
 func (s *Server) NewHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	options := s.buildOptions(maxRequestSize)
@@ -120,22 +119,28 @@ func authorizeBeforeBody(next http.Handler, authorize func(context.Context) erro
 	})
 }
 
-type peerKey struct{}
+// Caller is the result of pki.Credentials.VerifyPeer for a connection.
+type Caller struct {
+	Peer pki.Peer
+	Err  error
+}
 
-// WithConnection returns a context that identifies the client of a completed handshake.
-func WithConnection(ctx context.Context, state tls.ConnectionState) context.Context {
-	if peer, err := pki.ReadPeer(state); err == nil {
-		return context.WithValue(ctx, peerKey{}, peer)
-	}
-	return ctx
+type callerKey struct{}
+
+// WithCaller returns the context for the requests of one connection.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
 }
 
 func readPeer(ctx context.Context) (pki.Peer, error) {
-	peer, found := ctx.Value(peerKey{}).(pki.Peer)
+	caller, found := ctx.Value(callerKey{}).(Caller)
 	if !found {
-		return peer, apierror.New(apierror.Unauthenticated, "this procedure requires a client certificate")
+		caller.Err = pki.ErrNoCertificate
 	}
-	return peer, nil
+	if caller.Err != nil {
+		return pki.Peer{}, apierror.New(apierror.Unauthenticated, "this procedure requires a valid client certificate: %.512v", caller.Err)
+	}
+	return caller.Peer, nil
 }
 
 // jsonCodec spells fields as the .proto files do, and refuses unknown ones. A
