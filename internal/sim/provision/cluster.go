@@ -50,14 +50,15 @@ func NewCluster(deployment *process.Deployment) (*Cluster, error) {
 	return c, err
 }
 
-func (c *Cluster) deriveKey(role pki.Role, id uint32) ed25519.PrivateKey {
+// DeriveKey returns the private key of a router or identity.
+func (c *Cluster) DeriveKey(role pki.Role, id uint32) ed25519.PrivateKey {
 	seed := c.deployment.Plan.DeriveSeed("key/"+string(role), int(id))
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // issue spreads the certificates over the controllers' authorities, as enrollment does.
 func (c *Cluster) issue(role pki.Role, id uint32, name string) (*pki.Credentials, error) {
-	return c.Controllers[int(id)%len(c.Controllers)].IssueCredentials(role, id, name, c.deriveKey(role, id), c.createdAt)
+	return c.Controllers[int(id)%len(c.Controllers)].IssueCredentials(role, id, name, c.DeriveKey(role, id), c.createdAt)
 }
 
 // IssueRouter returns a router's credentials.

@@ -41,7 +41,7 @@ func (c *Cluster) BuildIdentities(ctx context.Context) ([]*apiv1.Object, error) 
 			identity = &apiv1.Identity{Id: uint32(device.Identity), Name: device.Name(), Attributes: c.listAttributes(device)}
 		}
 		objects[index] = store.NewObject(identity)
-		bootstrap.SetKey(objects[index], c.deriveKey(pki.RoleIdentity, identity.Id))
+		bootstrap.SetKey(objects[index], c.DeriveKey(pki.RoleIdentity, identity.Id))
 		return ctx.Err()
 	})
 }
@@ -85,7 +85,7 @@ func (c *Cluster) BuildNetwork() []*apiv1.Object {
 			router.Uplinks = append(router.Uplinks, p.Nodes[uplink].Name)
 		}
 		object := store.NewObject(router)
-		bootstrap.SetKey(object, c.deriveKey(pki.RoleRouter, node.ObjectID))
+		bootstrap.SetKey(object, c.DeriveKey(pki.RoleRouter, node.ObjectID))
 		objects = append(objects, object)
 	}
 	return objects

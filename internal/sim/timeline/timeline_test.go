@@ -49,13 +49,13 @@ func resolveAll(t *testing.T, p *plan.Plan, scores Scores) (episodes []Episode) 
 }
 
 func TestShippedScenariosResolve(t *testing.T) {
-	entries, err := os.ReadDir(scenarioDirectory)
+	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.yaml"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, entry := range entries {
-		t.Run(entry.Name(), func(t *testing.T) {
-			if len(resolveAll(t, buildPlan(t, entry.Name(), 1), nil)) == 0 {
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			if len(resolveAll(t, buildPlan(t, filepath.Base(path), 1), nil)) == 0 {
 				t.Error("the scenario has no episode")
 			}
 		})
