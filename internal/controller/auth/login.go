@@ -77,13 +77,8 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, device 
 		Index:            session.Index,
 		LeaseAgeMs:       uint32(state.Status.Age.Milliseconds()),
 		LeaseLimitMs:     uint32(limits.LoginLimit().Milliseconds()),
-		RenewCertificate: state.isRenewalDue(time.UnixMilli(device.CertificateExpiryMs)),
+		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(device.CertificateExpiryMs), now, state.Snapshot.Settings().GetRenewBeforeMs()),
 	}, nil
-}
-
-// isRenewalDue reports whether a certificate is old, or predates a rotation of the CA.
-func (s *State) isRenewalDue(expiry time.Time) bool {
-	return expiry.Sub(s.Status.ClusterTime) < pki.RenewalWindow || expiry.Add(-pki.LeafLifetime).UnixMilli() < s.Snapshot.Settings().GetRenewBeforeMs()
 }
 
 // RenewDevice issues a new certificate for a device's enrolled key.

@@ -71,7 +71,7 @@ func (c *connection) pushConfig() {
 	if config == nil || c.ingress == nil {
 		return
 	}
-	config.Roots = g.authority.ListRoots(state.Snapshot)
+	config.Roots, config.RenewBeforeMs = g.authority.ListRoots(state.Snapshot), state.Snapshot.Settings().GetRenewBeforeMs()
 	// Marshaling fails only for required fields, and proto3 has none.
 	encoded, _ := config.MarshalVT()
 	if digest := (configDigest{plan.ClusterEpoch(), sha256.Sum256(encoded)}); digest != c.sentConfig {

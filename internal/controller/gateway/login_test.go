@@ -2,10 +2,17 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/x509"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -170,4 +177,38 @@ func TestHTTPSEntryPoints(t *testing.T) {
 	f.apply(store.Put(&apiv1.Identity{Name: "device", PublicKey: getPublicKey(pki.GenerateKey())}))
 	_, err = f.gateway.Login(t.Context(), peer, "")
 	f.expectError("login with a replaced key", err, apierror.Unauthenticated)
+}
+
+func TestStaffLoginNeedsAnIDToken(t *testing.T) {
+	f := newFixture(t)
+	const issuer, audience = "https://provider.example", "holdfast"
+	providerKey := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	keySet := must(json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: providerKey.Public(), KeyID: "1", Algorithm: "ES256", Use: "sig"}}}))
+	f.apply(store.Put(
+		&apiv1.OidcProvider{Name: "staff", Issuer: issuer, Audience: audience, Jwks: string(keySet)},
+		&apiv1.Identity{Name: "other", Staff: &apiv1.Staff{Provider: "staff", Subject: "alice"}},
+	))
+	ingress := f.connectRouter(ingressID)
+	issueIDToken := func(subject string, lifetime time.Duration) string {
+		unsigned := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{
+			"iss": issuer, "aud": audience, "sub": subject, "email": subject + "@example.com", "email_verified": true,
+			"iat": testTime.Add(-time.Hour).Unix(), "exp": testTime.Add(lifetime).Unix(),
+		})
+		unsigned.Header["kid"] = "1"
+		return must(unsigned.SignedString(providerKey))
+	}
+	for name, testCase := range map[string]struct {
+		idToken  string
+		expected error
+	}{
+		"valid":           {issueIDToken("alice", time.Hour), nil},
+		"missing":         {"", apierror.Unauthenticated},
+		"expired":         {issueIDToken("alice", -30*time.Minute), apierror.Unauthenticated},
+		"another subject": {issueIDToken("bob", time.Hour), apierror.Unauthenticated},
+	} {
+		request := ingress.newLoginRequest(otherID)
+		request.IdToken = testCase.idToken
+		_, err := ingress.sendLogin(request)
+		f.expectError(name, err, testCase.expected)
+	}
 }

@@ -1,0 +1,141 @@
+// Package bench finds the highest open-loop rate that a real controller
+// process sustains, and verifies every answer on the way.
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/goccy/go-yaml"
+	"github.com/spf13/cobra"
+)
+
+const (
+	kindDial   = "dial"
+	kindLogin  = "login"
+	kindLookup = "lookup"
+	kindWrite  = "write"
+
+	minScale, maxScale = 0.001, 10
+)
+
+type options struct {
+	kind     string
+	cpuCount int
+	scale    float64
+	seed     uint64
+	// circuitCount is negative for the scaled reference value.
+	circuitCount int
+	rate         float64
+	duration     time.Duration
+	overload     bool
+	https        bool
+	roofline     bool
+	profileFile  string
+	format       string
+	logger       *slog.Logger
+}
+
+// NewCommand returns the bench command. It must be mounted at the root, because
+// it starts its servers by running the same executable with "bench serve".
+func NewCommand() *cobra.Command {
+	var settings options
+	command := &cobra.Command{
+		Use:   "bench dial|login|lookup|write",
+		Short: "Find the highest open-loop rate of one controller with p99 under 50 ms",
+		Long: "Start a controller on --cpus processors, load the reference configuration, and offer it Poisson arrivals from the\n" +
+			"remaining processors. Every answer is verified. Use taskset to choose the processors. Progress goes to standard error.",
+		ValidArgs: []string{kindDial, kindLogin, kindLookup, kindWrite},
+		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		PreRunE: func(_ *cobra.Command, arguments []string) error {
+			settings.kind = arguments[0]
+			return settings.validate()
+		},
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			result, err := runBenchmark(command.Context(), &settings)
+			if err != nil {
+				return err
+			}
+			return writeResult(command.OutOrStdout(), settings.format, result)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&settings.cpuCount, "cpus", 8, "processors for the controller; for write, all five members share them")
+	flags.Float64Var(&settings.scale, "scale", 1, "multiplies the reference population; routers grow to 10,000 at scale 10")
+	flags.Uint64Var(&settings.seed, "seed", 1, "seed of the population and the arrivals")
+	flags.IntVar(&settings.circuitCount, "circuits", -1, "live circuits; -1 means 2 million times the scale")
+	flags.Float64Var(&settings.rate, "rate", 0, "measure this rate per second instead of searching for the highest")
+	flags.DurationVar(&settings.duration, "duration", 10*time.Second, "length of the reported measurement")
+	flags.BoolVar(&settings.overload, "overload", false, "afterwards offer three times the rate, and measure goodput and recovery")
+	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
+	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also search the rate of a bare TLS server")
+	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file")
+	flags.StringVarP(&settings.format, "output", "o", "table", "table, json or yaml")
+	command.AddCommand(newServeCommand())
+	return command
+}
+
+func (o *options) validate() error {
+	switch {
+	case o.cpuCount < 1:
+		return fmt.Errorf("--cpus=%d must be at least 1", o.cpuCount)
+	case !(o.scale >= minScale && o.scale <= maxScale):
+		return fmt.Errorf("--scale=%v must be between %v and %v", o.scale, minScale, maxScale)
+	case !(o.rate >= 0 && o.rate <= maxRate):
+		return fmt.Errorf("--rate=%v must be between 0 and %v", o.rate, maxRate)
+	case o.duration < time.Second || o.duration > 2*time.Minute:
+		return fmt.Errorf("--duration=%s must be between 1s and 2m", o.duration)
+	case o.https && o.kind != kindLogin:
+		return fmt.Errorf("--https applies to %s, not to %s", kindLogin, o.kind)
+	case !slices.Contains([]string{"table", "json", "yaml"}, o.format):
+		return fmt.Errorf("--output=%q must be table, json or yaml", o.format)
+	}
+	return nil
+}
+
+// result has a null percentile if that falls on a failure.
+type result struct {
+	Benchmark string  `json:"benchmark"`
+	Scale     float64 `json:"scale"`
+	CPUs      int     `json:"cpus"`
+	// GeneratorCPUs is 0 if the generator shares the controller's processors.
+	GeneratorCPUs int `json:"generator_cpus"`
+	Routers       int `json:"routers"`
+	Identities    int `json:"identities"`
+	Circuits      int `json:"circuits"`
+
+	RatePerSecond     float64  `json:"rate_per_second"`
+	P50Ms             *float64 `json:"p50_ms"`
+	P99Ms             *float64 `json:"p99_ms"`
+	P999Ms            *float64 `json:"p999_ms"`
+	Attempted         int64    `json:"attempted"`
+	Failed            int64    `json:"failed"`
+	GeneratorLagP99Ms *float64 `json:"generator_lag_p99_ms"`
+	// RSSBytes is the greatest sample during the measurement. PeakRSSBytes also covers set-up and the search.
+	RSSBytes          uint64  `json:"rss_bytes"`
+	PeakRSSBytes      uint64  `json:"peak_rss_bytes"`
+	CPUUsPerOperation float64 `json:"cpu_us_per_operation"`
+
+	RooflinePerSecond         float64 `json:"roofline_per_second,omitempty"`
+	RooflineCPUUsPerOperation float64 `json:"roofline_cpu_us_per_operation,omitempty"`
+	// BulkObjectsPerSecond is the rate of loading the identities, and BulkFinalObjectsPerSecond that of the last transaction.
+	BulkObjectsPerSecond      float64         `json:"bulk_objects_per_second"`
+	BulkFinalObjectsPerSecond float64         `json:"bulk_final_objects_per_second"`
+	TakeoverCircuitsPerSecond float64         `json:"takeover_circuits_per_second,omitempty"`
+	Overload                  *overloadResult `json:"overload,omitempty"`
+}
+
+// writeResult prints YAML for the table format too, which is one figure per line.
+func writeResult(output io.Writer, format string, measured *result) error {
+	if format != "json" {
+		return yaml.NewEncoder(output).Encode(measured)
+	}
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(measured)
+}

@@ -1,0 +1,102 @@
+package bench
+
+import (
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+const (
+	latencyLimit = 50 * time.Millisecond
+	// usefulLatency is the latency up to which an answer counts as goodput.
+	usefulLatency = 500 * time.Millisecond
+	windowLength  = 100 * time.Millisecond
+
+	bucketWidth = 100 * time.Microsecond
+	// bucketCount makes a latency above 2 s count as a failure.
+	bucketCount = 20_000
+)
+
+// errWrongAnswer ends a benchmark. Any other error only fails its operation.
+var errWrongAnswer = errors.New("wrong answer")
+
+type histogram [bucketCount]atomic.Int64
+
+func (h *histogram) add(duration time.Duration) {
+	if bucket := max(0, duration/bucketWidth); bucket < bucketCount {
+		h[bucket].Add(1)
+	}
+}
+
+func (h *histogram) total() (count int64) {
+	for i := range h {
+		count += h[i].Load()
+	}
+	return count
+}
+
+// findPercentile returns an upper bound in milliseconds, or nil if the rank falls on a missing sample.
+func (h *histogram) findPercentile(quantile float64, attemptedCount int64) *float64 {
+	remaining := max(1, int64(math.Ceil(quantile*float64(attemptedCount))))
+	for i := range h {
+		if remaining -= h[i].Load(); remaining <= 0 {
+			return new(float64(time.Duration(i+1)*bucketWidth) / float64(time.Millisecond))
+		}
+	}
+	return nil
+}
+
+// window counts the operations that were due within one windowLength.
+type window struct {
+	attemptedCount, timelyCount, usefulCount atomic.Int64
+}
+
+// recorder collects the outcomes of one stream's operations.
+type recorder struct {
+	startedAt       clock.Instant
+	latencies, lags histogram
+	windows         []window
+	pendingCount    atomic.Int64
+	wrongAnswer     atomic.Pointer[error]
+}
+
+// operation is one request in flight.
+type operation struct {
+	recorder *recorder
+	// dueAt is the intended start, so that a slow generator cannot hide latency.
+	dueAt clock.Instant
+}
+
+func (r *recorder) startOperation(dueAt, now clock.Instant) operation {
+	started := operation{r, dueAt}
+	r.pendingCount.Add(1)
+	r.lags.add(now.Sub(dueAt))
+	started.findWindow().attemptedCount.Add(1)
+	return started
+}
+
+func (o operation) findWindow() *window {
+	return &o.recorder.windows[o.dueAt.Sub(o.recorder.startedAt)/windowLength]
+}
+
+// finish must be called once. answeredAt excludes the time that verification takes.
+func (o operation) finish(answeredAt clock.Instant, err error) {
+	defer o.recorder.pendingCount.Add(-1)
+	if err != nil {
+		if errors.Is(err, errWrongAnswer) {
+			o.recorder.wrongAnswer.CompareAndSwap(nil, new(err))
+		}
+		return
+	}
+	latency, counts := answeredAt.Sub(o.dueAt), o.findWindow()
+	o.recorder.latencies.add(latency)
+	if latency < latencyLimit {
+		counts.timelyCount.Add(1)
+	}
+	if latency < usefulLatency {
+		counts.usefulCount.Add(1)
+	}
+}

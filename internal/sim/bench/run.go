@@ -1,0 +1,169 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	referenceCircuitCount = 2_000_000
+	// These rates of the reference scenario run beside every benchmark but write.
+	referenceLoginRate = 667
+	referenceWriteRate = 20
+	// generatorGCPercent trades the generator's memory for fewer collections.
+	generatorGCPercent = 200
+)
+
+// initialRates gives each search its start, per processor of the server.
+var initialRates = map[string]float64{kindDial: 16_000, kindLogin: 3_000, kindLookup: 16_000, kindWrite: 500}
+
+// benchmark is one run of the command.
+type benchmark struct {
+	*options
+	directory string
+	// serverCPUs is nil where processes cannot be pinned.
+	serverCPUs []int
+	cluster    *cluster
+	result     result
+	// senderCount gives each sender of the run its own seed.
+	senderCount int
+}
+
+func runBenchmark(ctx context.Context, settings *options) (_ *result, err error) {
+	b := &benchmark{options: settings, result: result{Benchmark: settings.kind, Scale: settings.scale}}
+	if b.serverCPUs, b.result.GeneratorCPUs, err = partitionCPUs(b.cpuCount); err != nil {
+		return nil, err
+	}
+	b.result.CPUs = len(b.serverCPUs)
+	debug.SetGCPercent(generatorGCPercent)
+	if b.directory, err = os.MkdirTemp("", "holdfast-bench-"); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(b.directory)
+	if b.cluster, err = b.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	defer b.cluster.close()
+	if err := b.loadConfiguration(ctx); err != nil {
+		return nil, err
+	}
+	switch {
+	case b.kind == kindWrite:
+		err = b.measureWrites(ctx)
+	case b.https:
+		err = b.measureHTTPSLogins(ctx)
+	default:
+		err = b.measureControlProtocol(ctx)
+	}
+	return &b.result, err
+}
+
+func (b *benchmark) measureWrites(ctx context.Context) error {
+	writes := newWriter(ctx, b.cluster.admin)
+	if err := b.measureController(ctx, load{measured: writes.newStream(false), initialRate: initialRates[kindWrite]}); err != nil {
+		return err
+	}
+	return writes.verify(ctx)
+}
+
+func (b *benchmark) measureHTTPSLogins(ctx context.Context) error {
+	logins, err := b.newHTTPSLoginStream(ctx)
+	if err != nil {
+		return err
+	}
+	return b.measureController(ctx, load{measured: logins, initialRate: initialRates[kindWrite]})
+}
+
+func (b *benchmark) measureControlProtocol(ctx context.Context) error {
+	routers, err := b.newFleet(ctx)
+	if err != nil {
+		return err
+	}
+	defer routers.disconnect()
+	if err := b.prepareFleet(ctx, routers); err != nil {
+		return err
+	}
+	offered := load{measured: routers.newStream(b.kind), initialRate: initialRates[b.kind], statusGap: &routers.maxStatusGap}
+	withBackground := offered
+	withBackground.background = []backgroundStream{{newWriter(ctx, b.cluster.admin).newStream(true), referenceWriteRate}}
+	if b.kind != kindLogin {
+		withBackground.background = append(withBackground.background, backgroundStream{routers.newStream(kindLogin), referenceLoginRate * b.scale})
+	}
+	if err := b.measureController(ctx, withBackground); err != nil {
+		return err
+	}
+	if err := routers.verifyDigests(ctx); err != nil {
+		return err
+	}
+	if !b.roofline || b.kind == kindLookup {
+		return nil
+	}
+	routers.disconnect()
+	b.cluster.stopServers()
+	return b.measureRoofline(ctx, routers, offered)
+}
+
+func (b *benchmark) prepareFleet(ctx context.Context, routers *fleet) error {
+	startedAt := time.Now()
+	if err := routers.connect(ctx, b.cluster.address); err != nil {
+		return err
+	}
+	if err := routers.announcePresence(ctx); err != nil {
+		return err
+	}
+	b.logger.Info("routers are connected", "count", len(routers.routers), "duration", time.Since(startedAt))
+	if err := routers.loginDevices(ctx); err != nil {
+		return err
+	}
+	if b.result.Circuits = b.circuitCount; b.circuitCount < 0 {
+		b.result.Circuits = int(math.Round(referenceCircuitCount * b.scale))
+	}
+	startedAt = time.Now()
+	if err := routers.delegateCircuits(ctx, b.result.Circuits); err != nil {
+		return err
+	}
+	b.result.TakeoverCircuitsPerSecond = math.Round(float64(b.result.Circuits) / time.Since(startedAt).Seconds())
+	b.logger.Info("circuits are live", "count", b.result.Circuits, "duration", time.Since(startedAt))
+	return nil
+}
+
+func (b *benchmark) measureController(ctx context.Context, offered load) error {
+	reported, err := b.findRate(ctx, offered, b.cluster.servers, b.profileFile)
+	if err != nil {
+		return err
+	}
+	r := &b.result
+	r.RatePerSecond, r.Attempted, r.Failed = reported.computeRate(), reported.attemptedCount, reported.attemptedCount-reported.latencies.total()
+	r.P50Ms, r.P99Ms, r.P999Ms = reported.findPercentile(0.5), reported.findPercentile(0.99), reported.findPercentile(0.999)
+	r.GeneratorLagP99Ms = reported.lags.findPercentile(0.99, reported.attemptedCount)
+	r.RSSBytes, r.PeakRSSBytes, r.CPUUsPerOperation = reported.usage.rssBytes, reported.usage.peakRSSBytes, reported.computeCPUPerOperation()
+	if b.overload {
+		r.Overload, err = b.measureOverload(ctx, offered, r.RatePerSecond)
+	}
+	return err
+}
+
+func (b *benchmark) measureRoofline(ctx context.Context, routers *fleet, offered load) error {
+	b.logger.Info("measuring the roofline")
+	bare, err := b.startServer(b.cluster.configFiles[0], "--roofline", b.kind, "--circuits", fmt.Sprint(b.result.Circuits/len(routers.routers)))
+	if err != nil {
+		return err
+	}
+	defer bare.stop()
+	routers.bare = true
+	if err := routers.connect(ctx, b.cluster.address); err != nil {
+		return errors.Join(err, bare.readLog())
+	}
+	offered.initialRate = b.result.RatePerSecond / float64(max(1, len(b.serverCPUs)))
+	reported, err := b.findRate(ctx, offered, []*server{bare}, "")
+	if err != nil {
+		return err
+	}
+	b.result.RooflinePerSecond, b.result.RooflineCPUUsPerOperation = reported.computeRate(), reported.computeCPUPerOperation()
+	return nil
+}

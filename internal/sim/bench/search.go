@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/process"
+)
+
+const (
+	maxRate = 1e7
+	minRate = 10
+	// A search multiplies by growthFactor until it brackets the limit, then bisects to within searchPrecision.
+	growthFactor    = 1.5
+	searchPrecision = 1.06
+	// A step lasts a fifth of the reported measurement.
+	stepsPerMeasurement = 5
+	// backOffFactor lowers the rate after a full-length measurement has failed.
+	backOffFactor = 0.92
+
+	overloadFactor = 3
+	// normalFactor is the share of the peak rate that follows an overload.
+	normalFactor = 0.7
+)
+
+// measurement is one constant rate.
+type measurement struct {
+	*recorder
+	duration       time.Duration
+	attemptedCount int64
+	usage          usage
+}
+
+func (m *measurement) findPercentile(quantile float64) *float64 {
+	return m.latencies.findPercentile(quantile, m.attemptedCount)
+}
+
+func (m *measurement) isWithinLimit() bool {
+	p99 := m.findPercentile(0.99)
+	return p99 != nil && *p99 < float64(latencyLimit.Milliseconds())
+}
+
+// computeRate counts correct answers only.
+func (m *measurement) computeRate() float64 {
+	return math.Round(float64(m.latencies.total()) / m.duration.Seconds())
+}
+
+func (m *measurement) computeCPUPerOperation() float64 {
+	return math.Round(float64(m.usage.cpuTime.Microseconds())/float64(max(1, m.attemptedCount))*10) / 10
+}
+
+func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*server, step phase) (*measurement, error) {
+	before, err := readUsage(servers)
+	if err != nil {
+		return nil, err
+	}
+	m := &measurement{duration: step.duration}
+	sampling, stopSampling := context.WithCancel(ctx)
+	var sampler errgroup.Group
+	sampler.Go(func() error {
+		for running := true; running; {
+			running = process.Sleep(sampling, windowLength)
+			sample, err := readUsage(servers)
+			if err != nil {
+				return err
+			}
+			m.usage = usage{cpuTime: sample.cpuTime - before.cpuTime, rssBytes: max(m.usage.rssBytes, sample.rssBytes), peakRSSBytes: sample.peakRSSBytes}
+		}
+		return nil
+	})
+	m.recorder, err = b.offerLoad(ctx, offered, step)
+	stopSampling()
+	if samplerErr := sampler.Wait(); err != nil || samplerErr != nil {
+		return nil, errors.Join(samplerErr, err)
+	}
+	for i := range m.windows {
+		m.attemptedCount += m.windows[i].attemptedCount.Load()
+	}
+	b.logger.Info("measured", "offered", math.Round(step.rate), "answered", m.computeRate(), "duration", step.duration,
+		"p50_ms", formatPercentile(m.findPercentile(0.5)), "p99_ms", formatPercentile(m.findPercentile(0.99)),
+		"lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation())
+	return m, nil
+}
+
+func formatPercentile(milliseconds *float64) string {
+	if milliseconds == nil {
+		return "failure"
+	}
+	return fmt.Sprintf("%.1f", *milliseconds)
+}
+
+// findRate returns a full-length measurement at the fixed rate, or else at the
+// highest rate that stays within the limit. That measurement is never repeated
+// at one rate, so a lucky step of the search cannot become the result.
+func (b *benchmark) findRate(ctx context.Context, offered load, servers []*server, profileFile string) (*measurement, error) {
+	rate := b.rate
+	if rate == 0 {
+		var err error
+		if rate, err = b.searchRate(ctx, offered, servers); err != nil {
+			return nil, err
+		}
+	}
+	for ; rate >= minRate || rate == b.rate; rate *= backOffFactor {
+		if profileFile != "" {
+			if err := servers[0].requestProfile(profileRequest{profileFile, b.duration}); err != nil {
+				return nil, err
+			}
+		}
+		if m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration}); err != nil || b.rate != 0 || m.isWithinLimit() {
+			return m, err
+		}
+	}
+	return nil, fmt.Errorf("no rate of at least %d per second has p99 under %s", minRate, latencyLimit)
+}
+
+// searchRate gives a failed step a second try, so that one stall does not end the search early.
+func (b *benchmark) searchRate(ctx context.Context, offered load, servers []*server) (float64, error) {
+	passed, failed := 0.0, math.Inf(1)
+	for rate := offered.initialRate * float64(len(b.serverCPUs)); rate >= minRate && rate <= maxRate && failed > passed*searchPrecision; {
+		withinLimit := false
+		for try := 0; try < 2 && !withinLimit; try++ {
+			m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration / stepsPerMeasurement})
+			if err != nil {
+				return 0, err
+			}
+			withinLimit = m.isWithinLimit()
+		}
+		if withinLimit {
+			passed = rate
+		} else {
+			failed = rate
+		}
+		switch {
+		case passed == 0:
+			rate /= growthFactor
+		case math.IsInf(failed, 1):
+			rate *= growthFactor
+		default:
+			rate = math.Sqrt(passed * failed)
+		}
+	}
+	return passed, nil
+}
+
+type overloadResult struct {
+	OfferedPerSecond float64 `json:"offered_per_second"`
+	// GoodputPerSecond counts correct answers within 500 ms, and GoodputShare divides it by the peak rate.
+	GoodputPerSecond float64 `json:"goodput_per_second"`
+	GoodputShare     float64 `json:"goodput_share"`
+	// RecoveryMs runs from the end of the overload until p99 has been within
+	// the limit in every 100 ms window for a second. It is null if that never happens.
+	RecoveryMs        *int64   `json:"recovery_ms"`
+	MaxStatusGapMs    int64    `json:"max_status_gap_ms,omitempty"`
+	GeneratorLagP99Ms *float64 `json:"generator_lag_p99_ms"`
+}
+
+func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate float64) (*overloadResult, error) {
+	const stableWindowCount = int(time.Second / windowLength)
+	overloadDuration := (b.duration / 2).Truncate(windowLength)
+	if offered.statusGap != nil {
+		offered.statusGap.Store(0)
+	}
+	outcomes, err := b.offerLoad(ctx, offered, phase{overloadFactor * peakRate, overloadDuration}, phase{normalFactor * peakRate, 5 * time.Second})
+	if err != nil {
+		return nil, err
+	}
+	var attemptedCount, usefulCount int64
+	measured := &overloadResult{OfferedPerSecond: overloadFactor * peakRate}
+	overloadWindowCount, stableCount := int(overloadDuration/windowLength), 0
+	for i := range outcomes.windows {
+		counts := &outcomes.windows[i]
+		attemptedCount += counts.attemptedCount.Load()
+		if i < overloadWindowCount {
+			usefulCount += counts.usefulCount.Load()
+			continue
+		}
+		if stableCount++; 100*counts.timelyCount.Load() < 99*counts.attemptedCount.Load() {
+			stableCount = 0
+		}
+		if stableCount == stableWindowCount && measured.RecoveryMs == nil {
+			measured.RecoveryMs = new(int64(i+1-stableCount-overloadWindowCount) * windowLength.Milliseconds())
+		}
+	}
+	measured.GoodputPerSecond = math.Round(float64(usefulCount) / overloadDuration.Seconds())
+	measured.GoodputShare = math.Round(measured.GoodputPerSecond/peakRate*100) / 100
+	measured.GeneratorLagP99Ms = outcomes.lags.findPercentile(0.99, attemptedCount)
+	if offered.statusGap != nil {
+		measured.MaxStatusGapMs = time.Duration(offered.statusGap.Load()).Milliseconds()
+	}
+	return measured, nil
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime/pprof"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+)
+
+// profileRequest is what a benchmark writes to a server's standard input.
+type profileRequest struct {
+	File     string
+	Duration time.Duration
+}
+
+// newServeCommand runs a controller or a roofline server until its standard
+// input closes, so that none outlives a benchmark that crashed.
+func newServeCommand() *cobra.Command {
+	var rooflineKind string
+	var circuitCount int
+	command := &cobra.Command{
+		Use:    "serve CONFIG",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := nodeconfig.LoadController(arguments[0])
+			if err != nil {
+				return err
+			}
+			if rooflineKind != "" {
+				err = startRoofline(config, rooflineKind, circuitCount)
+			} else {
+				_, err = controller.Start(controller.Options{Config: config})
+			}
+			for requests := json.NewDecoder(command.InOrStdin()); err == nil; {
+				var request profileRequest
+				if err = requests.Decode(&request); err == nil {
+					err = writeProfile(request)
+				}
+			}
+			if errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&rooflineKind, "roofline", "", "serve only the unavoidable work of dial or login")
+	command.Flags().IntVar(&circuitCount, "circuits", 0, "circuits that the roofline server keeps for each connection")
+	return command
+}
+
+func writeProfile(request profileRequest) error {
+	file, err := os.Create(request.File)
+	if err != nil {
+		return err
+	}
+	if err = pprof.StartCPUProfile(file); err == nil {
+		time.Sleep(request.Duration)
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// server is a child process on the benchmark's server processors.
+type server struct {
+	command *exec.Cmd
+	input   io.WriteCloser
+	logFile string
+}
+
+func (b *benchmark) startServer(configFile string, flags ...string) (*server, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.CreateTemp(b.directory, "server-*.log")
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	started := &server{command: exec.Command(executable, append([]string{"bench", "serve", configFile}, flags...)...), logFile: log.Name()}
+	started.command.Stdout, started.command.Stderr = log, log
+	if started.input, err = started.command.StdinPipe(); err != nil {
+		return nil, err
+	}
+	return started, startPinned(started.command, b.serverCPUs)
+}
+
+func (s *server) requestProfile(request profileRequest) error {
+	return json.NewEncoder(s.input).Encode(request)
+}
+
+// stop lets a profile finish first.
+func (s *server) stop() {
+	_ = s.input.Close()
+	_ = s.command.Wait()
+}
+
+// readLog returns the end of the server's output, to explain a failure.
+func (s *server) readLog() error {
+	const maxLength = 2000
+	content, err := os.ReadFile(s.logFile)
+	return errors.Join(fmt.Errorf("server output: %s", content[max(0, len(content)-maxLength):]), err)
+}
+
+// usage sums processor time over servers, and takes the greatest of their memory.
+type usage struct {
+	cpuTime                time.Duration
+	rssBytes, peakRSSBytes uint64
+}
+
+func readUsage(servers []*server) (total usage, err error) {
+	for _, running := range servers {
+		process, err := procfs.NewProc(running.command.Process.Pid)
+		if err != nil {
+			return usage{}, err
+		}
+		stat, statErr := process.Stat()
+		status, statusErr := process.NewStatus()
+		if err := errors.Join(statErr, statusErr); err != nil {
+			return usage{}, err
+		}
+		if status.VmRSS == 0 {
+			return usage{}, errors.Join(errors.New("a server has exited"), running.readLog())
+		}
+		total.cpuTime += time.Duration(stat.CPUTime() * float64(time.Second))
+		total.rssBytes, total.peakRSSBytes = max(total.rssBytes, status.VmRSS), max(total.peakRSSBytes, status.VmHWM)
+	}
+	return total, nil
+}
