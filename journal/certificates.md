@@ -22,7 +22,7 @@ while running. The old root cross-signs the new one, so the order in which nodes
 ## A wrong guess: revoking a removed controller's intermediate everywhere
 
 At first a client refused every server whose certificate came from a removed controller. But that controller also certified its share
-of the routers, and a forced recovery removes three controllers at once: devices would have refused most routers just after a fire.
+of the routers, and an operator removes three controllers at once after a fire: devices would then have refused most routers.
 The list now applies to controllers only. Impersonating a router to a device ends with a rotation of the CA.
 
 ## Refusing an HTTP client's certificate

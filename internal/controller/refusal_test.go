@@ -183,3 +183,35 @@ func TestStalledConnectionsAreClosed(t *testing.T) {
 		_ = conn.Close()
 	}
 }
+
+func TestOversizedWriteIsRefusedWithAKnownOutcome(t *testing.T) {
+	c := startCluster(t, 1)
+	transaction := store.Put(&apiv1.Service{Name: strings.Repeat("x", 65<<20)})
+	_, err := c.admin.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction})
+	if !errors.Is(err, apierror.InvalidArgument) || !strings.Contains(err.Error(), "67108864") {
+		t.Errorf("error = %v, expected INVALID_ARGUMENT with the limit", err)
+	}
+}
+
+func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {
+	c := startCluster(t, 1)
+	noisy, quiet := c.enroll(&apiv1.Identity{Name: "noisy"}), c.enroll(&apiv1.Identity{Name: "quiet"})
+	transport := &http.Transport{TLSClientConfig: noisy.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	body, bodyWriter := io.Pipe()
+	defer bodyWriter.Close()
+	for range 300 {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, c.formatURL(apiv1connect.DeviceServiceLoginProcedure), io.NopCloser(body)))
+		request.Header.Set("Content-Type", "application/json")
+		go func() {
+			if response, err := transport.RoundTrip(request); err == nil {
+				_ = response.Body.Close()
+			}
+		}()
+	}
+	loginAsNoisy := func() error { return discard(c.connect(noisy).Login(t.Context(), "")) }
+	waitUntil(t, "the noisy identity is shed", func() bool { return errors.Is(loginAsNoisy(), apierror.Overloaded) })
+	must(c.connect(quiet).Login(t.Context(), ""))
+	_ = bodyWriter.Close()
+	waitUntil(t, "the noisy identity is served again", func() bool { return loginAsNoisy() == nil })
+}

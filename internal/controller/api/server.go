@@ -44,6 +44,8 @@ type Server struct {
 	Audit           *audit.Log
 	// ObserveRequest is called after each unary request.
 	ObserveRequest func(procedure string, err error, duration time.Duration)
+
+	admission admission
 }
 
 // NewHandler returns the routes of the TLS listener. Each request's context
@@ -51,7 +53,9 @@ type Server struct {
 func (s *Server) NewHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	options := s.buildOptions(maxRequestSize)
-	mountService := func(path string, handler http.Handler) { mux.Handle(path, limitBody(handler, maxRequestSize)) }
+	mountService := func(path string, handler http.Handler) {
+		mux.Handle(path, s.limitConcurrency(limitBody(handler, maxRequestSize)))
+	}
 	mountService(apiv1connect.NewConfigServiceHandler(s, options))
 	mountService(apiv1connect.NewRuntimeServiceHandler(s, options))
 	mountService(apiv1connect.NewDeviceServiceHandler(s, options))

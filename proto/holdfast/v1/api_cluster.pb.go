@@ -1069,7 +1069,8 @@ type RecoverResponse struct {
 	LastWriteRequestId string `protobuf:"bytes,4,opt,name=last_write_request_id,json=lastWriteRequestId,proto3" json:"last_write_request_id,omitempty"`
 	LastWriteIndex     uint64 `protobuf:"varint,5,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
 	LastWriteTimeMs    int64  `protobuf:"varint,6,opt,name=last_write_time_ms,json=lastWriteTimeMs,proto3" json:"last_write_time_ms,omitempty"`
-	// Controllers that the recovery removes.
+	// Controllers that lose their vote. They stay in the configuration, and rejoin
+	// once started with an empty data directory.
 	Removed []string `protobuf:"bytes,7,rep,name=removed,proto3" json:"removed,omitempty"`
 	// Those of removed that are still running and reachable.
 	ReachableRemoved []string `protobuf:"bytes,8,rep,name=reachable_removed,json=reachableRemoved,proto3" json:"reachable_removed,omitempty"`
