@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -203,7 +204,14 @@ func (a *application) newExportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return manifest.Export(a.stdout, response.Objects)
+			if a.format != output.JSON {
+				return manifest.Export(a.stdout, response.Objects)
+			}
+			var documents bytes.Buffer
+			if err := manifest.Export(&documents, response.Objects); err != nil {
+				return err
+			}
+			return output.WriteYAMLAsJSON(a.stdout, &documents)
 		}),
 	}
 	addLinearizableFlag(command, &request.Linearizable)

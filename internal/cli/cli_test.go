@@ -18,7 +18,7 @@ func TestExitCodesOfOfflineCommands(t *testing.T) {
 		{"prints shell completion", "completion bash", "", 0, "__start_holdfast"},
 		{"completes kinds", "__complete get ter", "", 0, "terminators"},
 		{"validates standard input", "validate -f -", "kind: Service\nname: wms\n", 0, "1 objects"},
-		{"names the line of an unknown field", "validate -f -", "kind: Service\nnmae: wms\n", 2, ":2:"},
+		{"names the line of an unknown field", "validate -f -", "kind: Service\ntitle: wms\n", 2, ":2:"},
 		{"rejects an unknown command", "aply", "", 2, "apply"},
 		{"rejects an unknown subcommand", "cluster stats", "", 2, "stats"},
 		{"rejects a missing subcommand", "cluster", "", 2, "requires a subcommand"},

@@ -39,7 +39,7 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 	text.WriteLine("")
 	text.WriteHeader("NAME REGION ADDRESS ROLE STATE INDEX LOGINS_STOP_IN ROUTERS CIRCUITS")
 	for _, member := range status.Members {
-		role := "learner"
+		role := "non-voter"
 		if member.Leader {
 			role = "leader"
 		} else if member.Voter {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -70,6 +71,7 @@ func TestConfigurationCommands(t *testing.T) {
 	t.Log("an export applies without change, and prune removes what it omits")
 	exported := c.writeFile("*.yaml", runHoldfast(t, "export", "--identity", c.AdminIdentity).requireExit(0).stdout)
 	c.runAsAdmin("diff", "-f", exported, "--prune", "--exit-code").requireExit(0)
+	c.runAsAdmin("diff", "-f", c.writeFile("*.json", string(decodeOutput[json.RawMessage](c.runAsAdmin("export")))), "--prune", "--exit-code").requireExit(0)
 	c.createService("unmanaged").requireExit(0)
 	runHoldfast(t, "diff", "-f", exported, "--prune", "--exit-code", "--identity", c.AdminIdentity).requireExit(exitFailure).requireOutput("unmanaged")
 	c.runAsAdmin("apply", "-f", exported, "--prune").requireExit(0)

@@ -16,7 +16,7 @@ func TestWrite(t *testing.T) {
 	for format, expected := range map[Format]string{
 		JSON: "{\n  \"target\": \"0123\",\n  \"kind\": \"host_settings\",\n  \"name\": \"true\",\n" +
 			"  \"index\": 1152921504606846977,\n  \"objects\": [],\n  \"truncated\": false\n}\n",
-		YAML:  "target: \"0123\"\nkind: host_settings\nname: \"true\"\nindex: 1152921504606846977\nobjects: []\ntruncated: false\n",
+		YAML:  "target: \"0123\"\nkind: \"host_settings\"\nname: \"true\"\nindex: 1152921504606846977\nobjects: []\ntruncated: false\n",
 		Table: "NAME           ATTRIBUTES\n\"a\\x1b[2J\\nb\"  x,y\nc              -\n",
 	} {
 		var written strings.Builder
