@@ -21,9 +21,9 @@ type Identity struct {
 	// PublicKey and KeyIndex are zero unless Enrolled.
 	PublicKey [ed25519.PublicKeySize]byte
 	// KeyIndex is the log index at which PublicKey was set.
-	KeyIndex                 uint64
-	Enrolled, Admin, Blocked bool
-	Staff                    *apiv1.Staff
+	KeyIndex                               uint64
+	Enrolled, SelfEnrolled, Admin, Blocked bool
+	Staff                                  *apiv1.Staff
 	// UnblockedMs is the cluster time at which a block was last lifted, or 0.
 	UnblockedMs int64
 }
@@ -111,7 +111,7 @@ func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
 	return Identity{
 		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: t.unblockTimes.Get(id),
-		Enrolled: row.has(flagEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
+		Enrolled: row.has(flagEnrolled), SelfEnrolled: row.has(flagSelfEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
 	}, true
 }
 

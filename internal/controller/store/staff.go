@@ -34,7 +34,7 @@ func (s *Snapshot) BuildStaffEnrollment(idToken, deviceName string, publicKey []
 		update := &apiv1.Update{Body: &apiv1.Update_EnrollStaff{EnrollStaff: &apiv1.EnrollStaff{
 			Name: user.Name, Staff: &apiv1.Staff{Provider: provider.Name, Subject: user.Subject}, Attributes: user.Attributes, PublicKey: publicKey,
 		}}}
-		return update, validateUpdate(update, clusterTime.UnixMilli())
+		return update, validateUpdate(update)
 	}
 	return nil, apierror.New(apierror.Unauthenticated, "no OIDC provider has the ID token's issuer and audience")
 }
@@ -50,19 +50,22 @@ func (s *Snapshot) CheckStaffLogin(identity *Identity, idToken string, clusterTi
 	if idToken == "" {
 		return apierror.New(apierror.Unauthenticated, "identity %q needs an ID token from provider %q to log in", identity.Name, identity.Staff.Provider)
 	}
+	provider := s.OIDCProvider(identity.Staff.Provider)
+	if provider == nil {
+		return apierror.New(apierror.Unauthenticated, "OIDC provider %q does not exist", identity.Staff.Provider)
+	}
 	token, err := oidc.ParseToken(idToken)
 	if err != nil {
 		return newUnauthenticated(err)
 	}
-	// Deleting a provider deletes its identities, so it exists.
-	user, err := token.Verify(s.OIDCProvider(identity.Staff.Provider), clusterTime)
+	user, err := token.Verify(provider, clusterTime)
 	if err != nil {
 		return newUnauthenticated(err)
 	}
 	if user.Subject != identity.Staff.Subject {
 		return apierror.New(apierror.Unauthenticated, "ID token is for another subject than identity %q", identity.Name)
 	}
-	if _, row := s.identities.findRow(uint32(identity.ID)); row.has(flagSelfEnrolled) && !policy.ContainsAll(user.Attributes, identity.Attributes) {
+	if identity.SelfEnrolled && !policy.ContainsAll(user.Attributes, identity.Attributes) {
 		return apierror.New(apierror.PermissionDenied, "identity %q has attributes %v, but its ID token now grants %v; enroll again", identity.Name, identity.Attributes, user.Attributes)
 	}
 	return nil

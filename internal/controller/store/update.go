@@ -63,6 +63,9 @@ func (e *edit) setSigningKeys(request *apiv1.SetSigningKeys) error {
 }
 
 func (e *edit) enroll(request *apiv1.Enroll) error {
+	if e.transaction.TimeMs <= 0 {
+		return newInvalid("enrollment requires time_ms")
+	}
 	token, key := e.EnrollmentToken(request.SecretHash), e.EnrollmentKey(request.SecretHash)
 	switch expiryMs := cmp.Or(token.GetExpiryMs(), key.GetExpiryMs()); {
 	case token == nil && key == nil:

@@ -37,7 +37,7 @@ func Validate(transaction *apiv1.Transaction) error {
 		}
 	}
 	for _, update := range transaction.Updates {
-		if err := validateUpdate(update, transaction.TimeMs); err != nil {
+		if err := cmp.Or(validateUpdate(update), validateCount("byte_count", update.SizeVT(), maxObjectSize)); err != nil {
 			return err
 		}
 	}
@@ -63,6 +63,10 @@ func ValidatePuts(objects []*apiv1.Object) error {
 		if err := ValidateObject(object); err != nil {
 			return err
 		}
+		// A stored object may be a little larger, so ValidateObject cannot check this.
+		if err := validateCount("byte_count", object.SizeVT(), maxObjectSize); err != nil {
+			return locateObjectError(err, object)
+		}
 		key := objectName{ObjectKind(object), ObjectName(object)}
 		if first := seen[key]; first != nil && key.kind != apiv1.Kind_KIND_TERMINATOR_RECORD {
 			return locateObjectError(newInvalid("duplicate of the definition at %s", cmp.Or(first.Source, "an earlier position")), object)
@@ -81,11 +85,7 @@ func ValidateObject(object *apiv1.Object) error {
 	if body == nil || !body.ProtoReflect().IsValid() {
 		return newInvalid("an object has no body")
 	}
-	err := validateBody(body)
-	if size := object.SizeVT(); err == nil && size > maxObjectSize {
-		err = newInvalid("size=%d bytes exceeds limit=%d", size, maxObjectSize)
-	}
-	if err != nil {
+	if err := validateBody(body); err != nil {
 		return locateObjectError(err, object)
 	}
 	return nil
@@ -114,7 +114,8 @@ func validateBody(body Body) error {
 		return cmp.Or(ValidateName("service", body.Service), ValidateName("host", body.Host), validatePrecedence(body.Precedence))
 	case *apiv1.Controller:
 		return cmp.Or(ValidateName("name", body.Name), validateOptionalName("region", body.Region), validateAddress("address", body.Address),
-			validateOptionalKey("node_key", body.NodeKey), validateOptionalKey("exchange_key", body.ExchangeKey), validateSigningKeys(body.SigningKeys))
+			validateOptionalKey("node_key", body.NodeKey), validateOptionalKey("exchange_key", body.ExchangeKey), validateSigningKeys(body.SigningKeys),
+			validateCount("issuer_key length", len(body.IssuerKey), maxTextLength))
 	case *apiv1.ClusterSettings:
 		return cmp.Or(validateText("cluster_id", body.ClusterId, 0, maxNameLength), validateLimit("session_ttl", body.SessionTtlMs),
 			validateLimit("max_isolation", body.MaxIsolationMs), validateCount("root_count", len(body.Roots), maxRoots))
@@ -213,7 +214,7 @@ func validateSelectorFields(field string, selector *apiv1.Selector) error {
 	return cmp.Or(validateNames("name", selector.Names), validateNames("attribute", selector.AnyOf), validateAttributes(selector.AllOf))
 }
 
-func validateUpdate(update *apiv1.Update, timeMs int64) error {
+func validateUpdate(update *apiv1.Update) error {
 	switch {
 	case update.GetSetBlocked() != nil, update.GetSetDraining() != nil:
 		return nil
@@ -222,7 +223,7 @@ func validateUpdate(update *apiv1.Update, timeMs int64) error {
 		return cmp.Or(require(len(keys) > 0, "a controller needs at least one signing key"), validateSigningKeys(keys))
 	case update.GetEnroll() != nil:
 		request := update.GetEnroll()
-		return cmp.Or(require(timeMs > 0, "enrollment requires time_ms"), validateKey("secret_hash", request.SecretHash),
+		return cmp.Or(validateKey("secret_hash", request.SecretHash),
 			validateKey("public_key", request.PublicKey), validateOptionalKey("exchange_key", request.ExchangeKey), validateOptionalName("name", request.Name))
 	case update.GetEnrollStaff() != nil:
 		request := update.GetEnrollStaff()
