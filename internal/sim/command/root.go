@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/bench"
 )
 
 const (
@@ -37,7 +39,7 @@ func Execute(arguments []string, output, errorOutput io.Writer) int {
 			return err
 		},
 	}
-	root.AddCommand(newRunCommand(), newWorkerCommand(), newPlanCommand(), newReportCommand(), newChildCommand())
+	root.AddCommand(newRunCommand(), newWorkerCommand(), newPlanCommand(), newReportCommand(), newChildCommand(), bench.NewCommand())
 	root.SetArgs(arguments)
 	root.SetOut(output)
 	root.SetErr(errorOutput)
