@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -213,7 +212,7 @@ func (t *transfer) mustSurvive() bool { return t.revokedIndex == 0 && !t.abandon
 
 // checkFinished requires every byte of both directions to have arrived.
 func (t *transfer) checkFinished() {
-	if t.mustSurvive() && slices.Contains([]bool{t.client.sawEOF, t.host.sawEOF}, false) {
+	if t.mustSurvive() && (!t.client.sawEOF || !t.host.sawEOF) {
 		t.fail("stream %d is unfinished: client read %d of %d, host read %d of %d, state %+v", t.identity,
 			t.client.readSize, t.host.writtenSize, t.host.readSize, t.client.writtenSize, t.client.conn.State())
 	}

@@ -3,9 +3,7 @@ package simulation
 import (
 	"crypto/ecdh"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -140,7 +138,8 @@ func runSeed(seed uint64, log func(string, ...any)) *world {
 	w.scheduleFaults(dialTimes)
 	w.advance(faultDuration + convergenceLimit)
 
-	for _, check := range []func(){w.checkStreams, w.checkTables, w.checkBackupPaths} {
+	lastCheck := drawItem(w.scheduler, w.checkBackupPaths, w.checkBackupPaths, w.checkReplacedBackups, w.checkIdleCircuits)
+	for _, check := range []func(){w.checkStreams, w.checkTables, lastCheck} {
 		if w.failure == nil {
 			check()
 		}
@@ -172,72 +171,5 @@ func (w *world) buildNetwork() {
 		for _, id := range hostingIDs {
 			listener.bind(id)
 		}
-	}
-}
-
-func (w *world) checkStreams() {
-	for _, t := range w.transfers {
-		state := t.client.conn.State()
-		switch {
-		case t.revokedIndex != 0 && state.Failure == nil:
-			w.fail("revoked stream %d is still open", t.identity)
-		case !t.longLived:
-			t.checkFinished()
-		case t.mustSurvive() && (!state.Attached || t.client.readSize != t.host.writtenSize || t.host.readSize != t.client.writtenSize):
-			w.fail("stream %d has not caught up: client read %d of %d, host read %d of %d, state %+v",
-				t.identity, t.client.readSize, t.host.writtenSize, t.host.readSize, t.client.writtenSize, state)
-		}
-	}
-}
-
-// checkTables requires each circuit that a client holds to be at its ingress, at
-// its egress and at exactly one controller, and nothing else anywhere. An idle
-// stream holds two circuits if the host's answer on the newer one was lost.
-func (w *world) checkTables() {
-	var clientCount, ingressCount, egressCount int
-	for _, id := range edgeIDs {
-		r := w.routers[id]
-		for _, accepted := range r.connections {
-			if accepted.host == nil && !accepted.broken {
-				clientCount += len(accepted.channels)
-			}
-		}
-		ingressCount, egressCount = ingressCount+r.ingress.Len(), egressCount+r.egress.Len()
-		unowned := maps.Clone(r.circuits)
-		for _, owner := range w.controllers {
-			for record := range owner.peers[id].table.All() {
-				expected, live := unowned[record.ID.Sequence]
-				if !live || expected.Controller != owner.id || expected.Epoch != record.Epoch || fmt.Sprint(record.Path) != expected.Path.String() {
-					w.fail("controller %d holds %+v, but its ingress has %+v", owner.id, record, r.circuits[record.ID.Sequence])
-				}
-				delete(unowned, record.ID.Sequence)
-			}
-		}
-		if len(unowned) > 0 {
-			w.fail("no controller holds circuits %v of router %d", slices.Sorted(maps.Keys(unowned)), id)
-		}
-	}
-	if ingressCount != clientCount || egressCount != clientCount {
-		w.fail("clients hold %d circuits, ingresses %d and egresses %d", clientCount, ingressCount, egressCount)
-	}
-}
-
-// checkBackupPaths requires every stream to finish past a transit crash with no controller alive.
-func (w *world) checkBackupPaths() {
-	w.pathsStayIntact = false
-	for _, dead := range w.controllers {
-		dead.crash(time.Hour)
-	}
-	crashed := drawItem(w.scheduler, transitIDs...)
-	w.trace("all controllers and transit router %d crash", crashed)
-	w.failLinks(crashed, time.Hour)
-	for _, t := range w.transfers {
-		if t.longLived {
-			t.finish()
-		}
-	}
-	w.advance(backupLimit)
-	for _, t := range w.transfers {
-		t.checkFinished()
 	}
 }
