@@ -13,7 +13,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/dev"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
@@ -78,7 +77,9 @@ func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 	deployment := &process.Deployment{Spec: process.Spec{LatestStart: time.Now()}, Plan: c.plan}
 	basePort := int(netip.MustParseAddrPort(c.ports.NextAddress()).Port())
 	layout := &plan.Layout{ShardRegions: []string{""}, NodeShards: make([]int, len(c.plan.Nodes))}
-	if deployment.Addresses, err = c.plan.NewAddressBook(layout, []string{loopbackHost}, loopbackHost, basePort); err != nil {
+	// Only the controllers listen.
+	listeners := &plan.Plan{Controllers: c.plan.Controllers}
+	if deployment.Addresses, err = listeners.NewAddressBook(layout, []string{loopbackHost}, loopbackHost, basePort); err != nil {
 		return nil, err
 	}
 	if c.Cluster, err = provision.NewCluster(deployment); err != nil {
@@ -177,9 +178,4 @@ func (c *cluster) verifySession(encoded string, identity uint32, publicKey ed255
 		return fmt.Errorf("the token is for identity_id=%d, expected %d with its key", session.IdentityID, identity)
 	}
 	return token.CheckExpiry(session.ExpiresAt, time.Now(), token.MaxSessionLifetime)
-}
-
-func (c *cluster) deriveDeviceKey(identity uint32) ed25519.PrivateKey {
-	seed := c.plan.DeriveSeed("key/"+string(pki.RoleIdentity), int(identity))
-	return ed25519.NewKeyFromSeed(seed[:])
 }

@@ -82,7 +82,7 @@ func (b *benchmark) newFleet(ctx context.Context) (*fleet, error) {
 		member.router.devices = append(member.router.devices, member)
 	}
 	return f, process.RunParallel(ctx, len(f.devices), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
-		f.devices[index].key = c.deriveDeviceKey(uint32(f.devices[index].Identity))
+		f.devices[index].key = c.DeriveKey(pki.RoleIdentity, uint32(f.devices[index].Identity))
 		return ctx.Err()
 	})
 }
@@ -142,7 +142,7 @@ func (f *fleet) announcePresence(ctx context.Context) error {
 	terminators := map[*router][]*wirev1.Presence{}
 	for _, id := range p.Hosts {
 		host := &p.Nodes[id]
-		hostKey := f.cluster.deriveDeviceKey(host.ObjectID).Public().(ed25519.PublicKey)
+		hostKey := f.cluster.DeriveKey(pki.RoleIdentity, host.ObjectID).Public().(ed25519.PublicKey)
 		for _, egress := range host.Routers {
 			for _, index := range host.Services {
 				service := uint32(p.Services[index].ID)
