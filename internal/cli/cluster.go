@@ -123,11 +123,12 @@ func (a *application) newRemoveCommand() *cobra.Command {
 		Use: "remove NAME", Short: "Remove a controller and distrust its keys", Args: cobra.ExactArgs(1),
 		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
 			transaction := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: arguments[0]}}}
-			if err := a.applyAndPrint(ctx, api, &apiv1.ApplyRequest{Transaction: transaction}); err != nil {
+			response, err := api.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
+			if err != nil {
 				return err
 			}
 			a.refreshAddresses(ctx, api)
-			return nil
+			return a.writeSummary(output.Object{response}, "Removed %s at index %d.", arguments[0], response.Index)
 		}),
 	}
 }

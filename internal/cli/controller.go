@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -63,7 +62,8 @@ func (a *application) runController(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	running, err := controller.Start(controller.Options{Config: config, Credentials: credentials, Logger: a.newNodeLogger(config.Node)})
+	a.setDefaultLogLevel(config.Level())
+	running, err := controller.Start(controller.Options{Config: config, Credentials: credentials, Logger: a.newLogger()})
 	if err != nil {
 		return err
 	}
@@ -75,12 +75,4 @@ func (a *application) runController(ctx context.Context, path string) error {
 		running.Close()
 		return running.Err()
 	}
-}
-
-// newNodeLogger uses the config file's level unless --log-level changed the default.
-func (a *application) newNodeLogger(config nodeconfig.Node) *slog.Logger {
-	if a.logLevel == slog.LevelInfo {
-		a.logLevel = config.Level()
-	}
-	return a.newLogger()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,7 @@ type pingReply struct {
 func (a *application) newPingCommand() *cobra.Command {
 	command := &cobra.Command{Use: "ping SERVICE", Short: "Open circuits to a service and show their path and round trip", Args: cobra.ExactArgs(1)}
 	count := command.Flags().IntP("count", "c", 3, "number of circuits")
+	command.PreRun = func(*cobra.Command, []string) { a.setDefaultLogLevel(slog.LevelWarn) }
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, arguments []string) error {
 		if *count < 1 || *count > maxPingCount {
 			return newUsageError("--count=%d, expected 1 to %d", *count, maxPingCount)

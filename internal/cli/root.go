@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
@@ -37,6 +38,7 @@ type application struct {
 	controller   string
 	format       output.Format
 	logLevel     slog.Level
+	logLevelFlag *pflag.Flag
 
 	stdin          io.Reader
 	stdout, stderr io.Writer
@@ -81,6 +83,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	flags.StringVar(&a.controller, "controller", "", "use only the controller at `HOST:PORT`")
 	flags.VarP(&a.format, "output", "o", "output format")
 	flags.TextVar(&a.logLevel, "log-level", slog.LevelInfo, "log `LEVEL`: debug, info, warn or error")
+	a.logLevelFlag = flags.Lookup("log-level")
 	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions([]string{"table", "json", "yaml"}, cobra.ShellCompDirectiveNoFileComp))
 
 	addCommandGroup(root, "Use the network:",
@@ -174,6 +177,13 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 			fmt.Fprintln(a.stderr, "holdfast: warning:", closeError)
 		}
 		return err
+	}
+}
+
+// setDefaultLogLevel has no effect if --log-level was given.
+func (a *application) setDefaultLogLevel(level slog.Level) {
+	if !a.logLevelFlag.Changed {
+		a.logLevel = level
 	}
 }
 

@@ -42,11 +42,12 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	a.setDefaultLogLevel(config.Level())
 	metrics := new(routermetrics.Metrics)
 	running, err := router.Start(router.Options{
 		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,
-		Logger: a.newNodeLogger(config.Node), Observer: metrics.CountEvent,
+		Logger: a.newLogger(), Observer: metrics.CountEvent,
 	})
 	if err != nil {
 		return err
