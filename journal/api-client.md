@@ -9,9 +9,12 @@ controller wakes.
 | Try controllers in turn | One timeout for each, and `OUTCOME_UNKNOWN` |
 | Send to all with one request ID | Fast, but always `OUTCOME_UNKNOWN` without quorum |
 | Send on the first completed handshake | Right for a new process, wrong for a client whose connections are already open |
-| Send only where bytes arrived in the last 100 ms, else probe all first | `NO_QUORUM`, unless the controller fell silent within that window |
+| Send where bytes arrived in the last 100 ms, else probe all first | `OUTCOME_UNKNOWN` if a survivor dies just after serving a read |
+| Send where a write committed in the last 100 ms, else probe all first | `NO_QUORUM`, unless the write is in flight when the controller dies |
 
-The first three were rejected on paper, not built. The last costs an idle client one round trip and a busy one nothing.
+The first three were rejected on paper, not built. The fourth failed the outage test in 1 of 9 runs under `-race` on 2 cores. The last
+costs an idle client one round trip and a busy one nothing. With three of five controllers paused on loopback, five `holdfast apply`
+commands in a row exited with `NO_QUORUM` after 765, 213, 212, 212 and 201 ms (fourth option; a new process always probes).
 
 **Slow or silent.** A 50,000-object transaction can take longer than any timeout that would detect silence within 1 s. So the client
 probes on the same HTTP/2 connection while it waits, and measures silence from the probe. It asks a second controller after 200 ms

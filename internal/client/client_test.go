@@ -161,12 +161,14 @@ func TestSilentAndDeadControllersReceiveNoWrite(t *testing.T) {
 	fakes, identityFile := startFakes(t, 3)
 	warm := openClient(t, identityFile)
 	connectAll(warm)
+	warm.pool.preferred.Store(warm.pool.endpoints[0])
+	must(warm.List(t.Context(), &apiv1.ListRequest{}))
 	fakes[0].silent.Store(true)
 	_ = fakes[1].server.Close()
 	fakes[2].setResult(0, apierror.NoQuorum)
 	requireWriteCode(t, warm, "warm", apierror.NoQuorum)
 	requireWriteCode(t, openClient(t, identityFile), "cold", apierror.NoQuorum)
-	if received, _ := fakes[0].listRequests(); len(received) > 0 {
+	if received, _ := fakes[0].listRequests(); slices.Contains(received, "warm") || slices.Contains(received, "cold") {
 		t.Errorf("the silent controller received %q", received)
 	}
 	_ = fakes[2].server.Close()

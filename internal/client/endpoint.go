@@ -34,9 +34,9 @@ type endpoint struct {
 	address   string
 	lifetime  context.Context
 	transport *http.Transport
-	// lastReceived is a clock.ReadProcessClock reading, or 0.
-	lastReceived atomic.Int64
-	probes       singleflight.Group
+	// lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
+	lastReceived, lastCommitted atomic.Int64
+	probes                      singleflight.Group
 
 	config  apiv1connect.ConfigServiceClient
 	runtime apiv1connect.RuntimeServiceClient
@@ -70,8 +70,17 @@ func newEndpoint(lifetime context.Context, network wire.Network, address string,
 	return e
 }
 
-func (e *endpoint) isResponsive() bool {
-	last := clock.Instant(e.lastReceived.Load())
+func (e *endpoint) isResponsive() bool { return isRecent(&e.lastReceived) }
+
+// canSkipProbe lets a write skip the probe only just after a commit. A write that
+// races with the controller's death is then one in flight as quorum is lost, and
+// every write of an outage gets NO_QUORUM.
+func (e *endpoint) canSkipProbe(policy retryPolicy) bool {
+	return e.isResponsive() && (!policy.hasEffect || isRecent(&e.lastCommitted))
+}
+
+func isRecent(reading *atomic.Int64) bool {
+	last := clock.Instant(reading.Load())
 	return last != 0 && clock.ReadProcessClock().Sub(last) < responsiveWindow
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
 
@@ -99,7 +100,7 @@ func call[Response any](ctx context.Context, p *pool, policy retryPolicy, attemp
 		probes:  make(chan probeResult, len(p.endpoints)),
 		results: make(chan attemptResult[Response], len(p.endpoints)),
 	}
-	if preferred := p.preferred.Load(); preferred != nil && preferred.isResponsive() {
+	if preferred := p.preferred.Load(); preferred != nil && preferred.canSkipProbe(policy) {
 		f.first = preferred
 		f.pendingProbes--
 		f.startAttempt(ctx, preferred)
@@ -134,7 +135,7 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 			}
 		case result := <-f.results:
 			if result.err == nil {
-				f.pool.preferred.Store(result.monitor.endpoint)
+				f.recordSuccess(result.monitor.endpoint)
 				return result.response, nil
 			}
 			if final := f.recordFailure(result); final != nil {
@@ -191,6 +192,13 @@ func (f *failover[Response]) mayStartAttempt() bool {
 		return time.Since(f.firstAttemptAt) < f.policy.quorumWindow
 	default:
 		return time.Since(f.firstAttemptAt) < retryWindow
+	}
+}
+
+func (f *failover[Response]) recordSuccess(e *endpoint) {
+	f.pool.preferred.Store(e)
+	if f.policy.hasEffect {
+		e.lastCommitted.Store(int64(clock.ReadProcessClock()))
 	}
 }
 
