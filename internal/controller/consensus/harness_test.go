@@ -33,9 +33,10 @@ type testMember struct {
 	credentials *pki.Credentials
 	object      *apiv1.Controller
 	// The listener outlives restarts, so that no other test can take the port.
-	listener net.Listener
-	disk     vfs.FS
-	diskFull atomic.Bool
+	listener  net.Listener
+	disk      vfs.FS
+	directory string
+	diskFull  atomic.Bool
 	// diskGate is write-locked while the disk is stalled.
 	diskGate       sync.RWMutex
 	checkpointSize int
@@ -100,7 +101,7 @@ func newCluster(t testing.TB, configure func(*testMember), regions ...string) *t
 			configure(member)
 		}
 		requireNoError(t, Bootstrap(BootstrapOptions{
-			DataDirectory: testDirectory, ClusterID: root.ClusterID, ControllerID: ids.Controller(member.object.Id),
+			DataDirectory: member.directory, ClusterID: root.ClusterID, ControllerID: ids.Controller(member.object.Id),
 			StateMachine: store.New(), Command: command, Time: now, FS: member.disk,
 		}))
 		member.start()
@@ -114,7 +115,7 @@ func (c *testCluster) addMember(region string) *testMember {
 	id := uint32(len(c.members) + 1)
 	credentials, err := c.root.IssueController(id, fmt.Sprintf("c%d", id), []string{"127.0.0.1"}, time.Now())
 	requireNoError(c.t, err)
-	member := &testMember{t: c.t, credentials: credentials, disk: vfs.NewCrashableMem(), checkpointSize: 8 << 10}
+	member := &testMember{t: c.t, credentials: credentials, directory: testDirectory, disk: vfs.NewCrashableMem(), checkpointSize: 8 << 10}
 	member.listen()
 	member.object = &apiv1.Controller{
 		Id: id, Name: credentials.Name, Region: region, Address: member.listener.Addr().String(),
@@ -156,7 +157,7 @@ func (m *testMember) tryStart() error {
 	}
 	m.store = store.New()
 	node, err := Start(Options{
-		DataDirectory: testDirectory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
+		DataDirectory: m.directory, Credentials: m.credentials, AdvertiseAddress: m.listener.Addr().String(),
 		StateMachine: m.store, MinCheckpointSize: m.checkpointSize,
 		Logger: slog.New(slog.NewTextHandler(logOutput, nil)).With("test", m.t.Name(), "member", m.object.Name),
 		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -42,8 +42,11 @@ type Limits struct {
 	MaxIsolation time.Duration
 }
 
-// subtractSlack leaves 3 s of a 10-minute limit for clock drift and replies in flight.
-func subtractSlack(limit time.Duration) time.Duration { return limit - limit/200 }
+// subtractSlack leaves 3 s of a 10-minute limit for clock drift and replies in
+// flight. The minimum covers the error of cluster time between regions.
+func subtractSlack(limit time.Duration) time.Duration {
+	return limit - max(limit/200, 100*time.Millisecond)
+}
 
 // LoginLimit is the age at which a controller stops issuing sessions.
 func (l Limits) LoginLimit() time.Duration { return subtractSlack(l.MaxIsolation) }

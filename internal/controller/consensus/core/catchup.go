@@ -61,7 +61,11 @@ func (c *Core) requestCatchUp() {
 	}
 	var source *peer
 	for _, peer := range c.peers {
-		if c.isReachable(peer) && peer.index > tail.index && (source == nil || peer.catchUpAskedAt < source.catchUpAskedAt) {
+		// A peer without quorum may be about to be fenced, and an empty disk that copied it would be too.
+		if !c.isReachable(peer) || peer.index <= tail.index || tail.index == 0 && !peer.status.Quorum {
+			continue
+		}
+		if source == nil || peer.catchUpAskedAt < source.catchUpAskedAt {
 			source = peer
 		}
 	}

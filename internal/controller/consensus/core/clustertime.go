@@ -50,6 +50,7 @@ func (c *Core) adjustTime(peerTime int64, sentAt, answeredAt clock.Instant) {
 	lowest, highest := peerTime-int64(answeredAt), peerTime-int64(sentAt)
 	if c.time.source != timeFromCluster {
 		c.time.origin, c.time.source = lowest+(highest-lowest)/2, timeFromCluster
+		c.resumeAfterReboot(highest + int64(c.now))
 	}
 	c.time.origin = min(max(c.time.origin, lowest), highest)
 }
@@ -72,7 +73,7 @@ func (c *Core) tickTime() {
 		c.sendMessage(peer, &peerv1.Message{Body: &peerv1.Message_TimeRequest{TimeRequest: &peerv1.TimeRequest{Nonce: c.time.queryNonce}}})
 	}
 	// Later answers can only raise the age, so the question is repeated while more routers reconnect.
-	if !c.time.queryingRouters && c.disk.metadata.Renewal != nil && (c.time.source == timeUnknown || c.now.Sub(c.startedAt) < witnessWait) {
+	if !c.time.queryingRouters && (c.time.source == timeUnknown || c.uptime < witnessWait) {
 		c.time.queryingRouters, c.effects.QueryRouters = true, true
 	}
 }
@@ -85,8 +86,7 @@ func (c *Core) answerTimeRequest(sender *peer, request *peerv1.TimeRequest) {
 }
 
 func (c *Core) handleTimeReply(sender *peer, reply *peerv1.TimeReply, peerTime int64) {
-	roundTrip := c.now.Sub(c.time.querySentAt)
-	if c.time.source == timeFromCluster || reply.GetNonce() != c.time.queryNonce || roundTrip > timeQueryInterval {
+	if c.time.source == timeFromCluster || reply.GetNonce() != c.time.queryNonce || c.now.Sub(c.time.querySentAt) > timeQueryInterval {
 		return
 	}
 	if peerTime == 0 {
@@ -94,7 +94,6 @@ func (c *Core) handleTimeReply(sender *peer, reply *peerv1.TimeReply, peerTime i
 		return
 	}
 	c.adjustTime(peerTime, c.time.querySentAt, c.now)
-	c.resumeAfterReboot(peerTime + int64(roundTrip))
 }
 
 // HandleRouterTime completes Effects.QueryRouters. upperBound is at least the
@@ -135,21 +134,22 @@ func (c *Core) slewTime() {
 
 // coldStartTime sets cluster time once no reachable controller knows it.
 func (c *Core) coldStartTime() {
-	stored := c.disk.metadata.Renewal
-	if stored != nil && c.now.Sub(c.startedAt) < witnessWait || c.countSpareVoters(nil) < 0 {
+	// A cluster's first start has no witness to wait for.
+	isRestart := c.witness.gap.Start != 0 || c.disk.metadata.Epoch != nil
+	if isRestart && c.uptime < witnessWait || c.countSpareVoters(nil) < 0 {
 		return
 	}
-	for _, peer := range c.peers {
-		// A peer that is heard but cannot answer delays the start only for a while.
-		if c.isReachable(peer) && c.now.Sub(peer.lacksTimeAt) > 2*timeQueryInterval && c.now.Sub(c.election.electedAt) < witnessWait {
-			return
-		}
-	}
 	start, wallCount := c.readMedianWall()
+	mayKnowTime := func(peer *peer) bool { return c.isReachable(peer) && c.now.Sub(peer.lacksTimeAt) > 2*timeQueryInterval }
+	// More answers can prevent a step, but a peer that gives none delays the start only briefly.
+	if c.now.Sub(c.election.electedAt) < witnessWait &&
+		(slices.ContainsFunc(c.peers, mayKnowTime) || isRestart && wallCount < min(3, len(c.served.Controllers))) {
+		return
+	}
 	if routerTime := c.time.origin + int64(c.now); c.time.source == timeFromRouters &&
 		(wallCount < 3 || max(routerTime-start, start-routerTime) < maxRouterDisagreement) {
 		start = routerTime
 	}
-	c.time.origin, c.time.source = max(start, stored.GetTimeNs())-int64(c.now), timeFromCluster
+	c.time.origin, c.time.source = max(start, c.disk.metadata.Renewal.GetTimeNs())-int64(c.now), timeFromCluster
 	c.config.Logger.Info("cluster time started", "time", time.Unix(0, c.getClusterTime()).UTC())
 }

@@ -89,9 +89,10 @@ type Effects struct {
 type Core struct {
 	config Config
 	// now is read at the start of each input.
-	now       clock.Instant
-	startedAt clock.Instant
-	effects   Effects
+	now clock.Instant
+	// uptime counts ticks, so a pause does not shorten the time that others get to connect.
+	uptime  time.Duration
+	effects Effects
 
 	disk    diskState
 	history history
@@ -118,6 +119,7 @@ type Core struct {
 	afterTasks []func()
 	// switchingEpoch suspends all communication until a new epoch is durable.
 	switchingEpoch bool
+	previousEpoch  *wirev1.ClusterEpoch
 }
 
 // New returns a Core for the merged batches in state, which is nil for an
@@ -140,7 +142,7 @@ func New(config Config, state *peerv1.LogBatch) (*Core, error) {
 	if err := c.Err(); err != nil {
 		return nil, err
 	}
-	c.startedAt, c.nextStatusAt = c.now, c.now
+	c.nextStatusAt = c.now
 	c.election.leaderContactAt = never
 	c.joinToken = c.drawNonce()
 	if err := c.loadLog(state); err != nil {
@@ -171,6 +173,7 @@ func (c *Core) readClock() { c.now = c.config.Clock.Now() }
 // Tick advances every timer.
 func (c *Core) Tick() {
 	c.readClock()
+	c.uptime += TickInterval
 	c.expireRequests()
 	if c.isSuspended() {
 		return

@@ -29,8 +29,15 @@ var ErrFenced = errors.New("this controller is fenced")
 // GetEpochNumber returns the cluster epoch in which index was assigned.
 func GetEpochNumber(index uint64) uint64 { return index >> epochShift }
 
-// Epoch returns the cluster epoch, which is nil before the first recovery.
-func (c *Core) Epoch() *wirev1.ClusterEpoch { return c.disk.metadata.Epoch }
+// Epoch returns the cluster epoch, which is nil before the first recovery. An
+// epoch that a crash could still erase is withheld: routers would keep it, and
+// fence the cluster with an epoch that has no leader.
+func (c *Core) Epoch() *wirev1.ClusterEpoch {
+	if c.switchingEpoch {
+		return c.previousEpoch
+	}
+	return c.disk.metadata.Epoch
+}
 
 // EpochTag identifies the cluster epoch in messages.
 func (c *Core) EpochTag() uint64 {

@@ -135,10 +135,10 @@ func (c *Core) advanceRecovery() {
 		}
 		return
 	}
-	// A process that has just started cannot yet tell whether a leader exists.
 	missing := c.collectTails()
 	switch {
-	case missing == 0 && c.served.Index == recovery.after.index && c.witness.mayServe && !c.isDiskStalled():
+	// A process that has just started cannot yet tell whether a leader exists.
+	case missing == 0 && c.served.Index == recovery.after.index && c.uptime >= witnessWait && !c.isDiskStalled():
 		c.finishRecovery()
 	case c.now < recovery.deadline:
 	case missing != 0:
@@ -238,7 +238,7 @@ func (c *Core) finishRecovery() {
 	first := buildEpochEntry(epoch, end)
 	membership := buildMembership(recovery.self)
 	// One batch holds the adopted entries and the epoch, so a crash leaves all or nothing.
-	c.switchingEpoch = true
+	c.switchingEpoch, c.previousEpoch = true, c.Epoch()
 	c.enterEpoch(epoch, membership.Members[0].RaftId, getPosition(first), membership)
 	c.markVerified()
 	c.appendOverlay(append(slices.Clip(tail), first), func() {

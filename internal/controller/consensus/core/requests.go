@@ -113,7 +113,7 @@ func (c *Core) admitRequest(request Request) error {
 		return apierror.New(apierror.InvalidArgument, "request ID has size=%d, expected 1 to %d bytes", len(request.ID), maxRequestIDSize)
 	case len(request.Command) > maxCommandSize:
 		return apierror.New(apierror.InvalidArgument, "transaction is too large: size=%d limit=%d", len(request.Command), maxCommandSize)
-	case c.election.leader == raft.None && c.countSpareVoters(nil) < 0 && c.now.Sub(c.startedAt) >= peerTimeout:
+	case c.election.leader == raft.None && c.countSpareVoters(nil) < 0 && c.uptime >= peerTimeout:
 		return c.explainRefusal()
 	case c.requests.openCount >= maxOpenRequests || c.requests.openSize+len(request.Command) > maxOpenSize:
 		return buildOverloadError("open requests: count=%d size=%d", c.requests.openCount, c.requests.openSize)

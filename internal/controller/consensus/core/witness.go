@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -22,10 +21,11 @@ const (
 type witnessState struct {
 	// gap outlives Metadata.CounterGap, so that a late witness still counts.
 	gap *peerv1.CounterGap
-	// mayServe means that witnesses have had their chance. verified also needs enough peers to vote.
-	mayServe, verified bool
-	// bareMajorityAt is when enough peers for a quorum had been heard, or never.
-	bareMajorityAt clock.Instant
+	// verified means that the member may vote.
+	verified bool
+	// bareMajorityAt is the uptime at which enough peers for a quorum had been heard.
+	bareMajorityAt time.Duration
+	bareMajority   bool
 }
 
 // loadWitnesses skips a random range of counters. Otherwise new writes on an
@@ -42,7 +42,7 @@ func (c *Core) loadWitnesses() {
 		hardState.DiskCounter += minCounterGap + c.config.Random.Uint64N(minCounterGap)
 		metadata.CounterGap = &peerv1.CounterGap{Start: start, End: hardState.DiskCounter}
 	}
-	c.witness = witnessState{gap: metadata.CounterGap, bareMajorityAt: never}
+	c.witness = witnessState{gap: metadata.CounterGap}
 }
 
 func (c *Core) listWitnessed() []*wirev1.DiskCounter {
@@ -109,7 +109,6 @@ func (c *Core) discardIdentity(reason string) {
 // than a bare majority needs, or a bare majority and time for routers.
 func (c *Core) verifyDisk() {
 	witness := &c.witness
-	witness.mayServe = witness.mayServe || c.now.Sub(c.startedAt) >= witnessWait
 	if witness.verified || c.disk.metadata.RaftId == 0 {
 		return
 	}
@@ -121,26 +120,29 @@ func (c *Core) verifyDisk() {
 	}
 	voterCount := c.countVoters(func(*peerv1.Member) bool { return true })
 	majority := voterCount/2 + 1
-	if heardCount+1 >= majority && witness.bareMajorityAt == never {
-		witness.bareMajorityAt = c.now
+	if heardCount+1 >= majority && !witness.bareMajority {
+		witness.bareMajority, witness.bareMajorityAt = true, c.uptime
 	}
 	// A sole voter has only routers as witnesses, and none on its first start.
 	heardAll := heardCount+1 >= voterCount && (heardCount > 0 || witness.gap.Start == 0)
-	if heardAll || heardCount >= majority || witness.bareMajorityAt != never && c.now.Sub(witness.bareMajorityAt) >= witnessWait {
+	if heardAll || heardCount >= majority || witness.bareMajority && c.uptime-witness.bareMajorityAt >= witnessWait {
 		c.markVerified()
 		c.startRaft()
 	}
 }
 
 func (c *Core) markVerified() {
-	c.witness.mayServe, c.witness.verified = true, true
+	c.witness.verified = true
 	c.disk.metadata.CounterGap = nil
 	c.markMetadataDirty()
 }
 
+// isReady reports whether the member serves. After a start, either a renewal
+// proves that its state covers all that it served before, or routers have had
+// time to object. Peers alone may not have heard the last counter.
 func (c *Core) isReady() bool {
-	metadata := c.disk.metadata
-	return c.witness.mayServe && metadata.Admitted && metadata.FenceReason == ""
+	metadata, renewal := c.disk.metadata, &c.renewal
+	return (renewal.renewed && !renewal.resumed || c.uptime >= witnessWait) && metadata.Admitted && metadata.FenceReason == ""
 }
 
 // DiskCounter returns the counter to announce, unsigned. The pointer changes with the value.

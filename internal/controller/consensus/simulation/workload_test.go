@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+)
+
+// attempt is one submitted request.
+type attempt struct {
+	number      uint64
+	process     *process
+	kind        core.RequestKind
+	requestID   string
+	submittedAt time.Duration
+	// minIndex is the last acknowledged index of the process's cluster epoch at submittedAt.
+	minIndex uint64
+	response *core.Response
+}
+
+func (p *process) readLease() lease.Status { return p.core.LeaseRecord().StatusAt(p.machine.Now()) }
+
+func (w *world) submitRandomRequest() {
+	p := choose(w, w.machines...).process
+	if !w.faulty || !p.isRunning() {
+		return
+	}
+	attempts := w.history.attempts
+	requestID := fmt.Sprint(len(attempts))
+	recent := fmt.Sprint(max(len(attempts)-1-w.random.IntN(8), 1))
+	switch draw := w.random.IntN(20); {
+	case draw < 4:
+		w.submit(p, core.KindRead, requestID, commandPut)
+	case draw < 6:
+		w.submit(p, core.KindWrite, recent, commandPut)
+	case draw < 7:
+		w.submit(p, core.KindAbort, recent, commandPut)
+	case draw < 8:
+		w.submit(p, core.KindWrite, requestID, commandReject)
+	case draw < 9 && w.profile.changesMembership:
+		w.submit(p, core.KindWrite, requestID, choose(w, commandRemoveLast, commandAddLast))
+	default:
+		w.submit(p, core.KindWrite, requestID, commandPut)
+	}
+}
+
+func (w *world) submit(p *process, kind core.RequestKind, requestID string, command commandKind) *attempt {
+	history := &w.history
+	submitted := &attempt{
+		number: uint64(len(history.attempts)), process: p, kind: kind, requestID: requestID,
+		submittedAt: w.now, minIndex: history.getEpoch(p.core.Epoch().GetNumber()).acknowledgedIndex,
+	}
+	history.attempts = append(history.attempts, submitted)
+	request := core.Request{Kind: kind, ID: requestID, Done: func(response core.Response) { w.checkResponse(submitted, response) }}
+	if kind == core.KindWrite {
+		request.Command = encodeCommand(command, submitted.number)
+	}
+	p.deliver(func() { p.core.Submit(request) })
+	return submitted
+}
+
+// probe runs the periodic checkers, the router's heartbeats and the operator's disk backups.
+func (w *world) probe() {
+	for _, m := range w.machines {
+		if w.drawChance(0.03) {
+			m.oldDisk = m.disk.clone()
+		}
+		p := m.process
+		if !p.isRunning() {
+			continue
+		}
+		// The driver publishes its lease and counter only with a Flush.
+		if p.flush(); !p.isRunning() {
+			continue
+		}
+		w.router.receiveStatus(p)
+		w.checkLease(p)
+		if m.degraded && w.recovery == nil && p.heardByRouter && w.isVoterWithQuorum(p) {
+			w.counts["rejoined"]++
+			m.degraded, m.undetectable = false, false
+		}
+	}
+	w.checkOpenRequests()
+}
+
+func (w *world) isVoterWithQuorum(p *process) bool {
+	if !p.readLease().Quorum || p.core.Epoch().GetNumber() != w.getLatestEpoch() {
+		return false
+	}
+	members := p.core.Status().Members
+	return int(p.machine.id) <= len(members) && members[p.machine.id-1].Role == core.RoleVoter
+}
