@@ -43,7 +43,7 @@ type Client struct {
 	session   session
 	renewal   renewal
 
-	// mutex is a leaf in every lock order.
+	// Lock order: a stream's lock, then mutex, then the lock of an Acceptor.
 	mutex   sync.Mutex
 	view    cachedView
 	dialers map[*dialer]struct{}

@@ -157,7 +157,7 @@ func (d *dialer) resume() {
 	for d.needsCircuit() {
 		err := d.openCircuit(ctx, &search)
 		if err == nil {
-			return
+			continue
 		}
 		if d.stream.State().Attached {
 			lost = outage{}
@@ -186,8 +186,8 @@ func (o *outage) isFinal(cause error) bool {
 	return now.Sub(o.start) >= stream.ResumeTimeout || now.Sub(o.hostAbsenceStart) >= hostAbsenceTimeout
 }
 
-// openCircuit makes one attempt. It returns nil once the stream needs no
-// circuit, whichever attempt was answered.
+// openCircuit makes one attempt. It returns nil once the host has answered it,
+// or the stream no longer needs it.
 func (d *dialer) openCircuit(ctx context.Context, search *circuitSearch) error {
 	if !d.needsCircuit() {
 		return d.stream.State().Failure
@@ -228,6 +228,9 @@ func (d *dialer) sendOpen(through *connection, sessionToken string, search *circ
 	} else if attachment.IsClosed() {
 		// The stream's CloseChannel overtook the OpenChannel.
 		channel.Close(apierror.CircuitLost)
+	} else if through.readState().retired {
+		// connection.retire may have missed this channel.
+		d.RequestCircuit()
 	}
 	return channel, nil
 }
@@ -239,8 +242,11 @@ func (d *dialer) waitForAnswer(ctx context.Context, channel *channel, search *ci
 	isTimingAnswer := false
 	for d.needsCircuit() {
 		d.mutex.Lock()
-		routed, failure, canRepeat := channel.routed, channel.failure, d.target.binding != 0
+		routed, failure, isAnswered, canRepeat := channel.routed, channel.failure, channel.answeredAt != 0, d.target.binding != 0
 		d.mutex.Unlock()
+		if isAnswered {
+			return nil
+		}
 		if routed != nil {
 			search.avoidEgress = routed.EgressId
 		}

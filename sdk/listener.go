@@ -59,6 +59,7 @@ func (c *Client) Listen(ctx context.Context, service string, optionList ...Liste
 		_ = listener.Close()
 		return nil, fmt.Errorf("listen on %q: %w", service, err)
 	}
+	c.session.keepInBackground()
 	return listener, nil
 }
 

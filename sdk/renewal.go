@@ -28,7 +28,7 @@ type renewal struct {
 	nextAttempt clock.Instant
 }
 
-// checkExpiry renews by cluster time, because a host may never log in.
+// checkExpiry renews by cluster time, because a host may be unable to log in.
 func (r *renewal) checkExpiry(through *connection, clusterTime time.Time) {
 	remaining := through.certificateExpiry.Sub(clusterTime)
 	switch {

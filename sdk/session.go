@@ -16,7 +16,8 @@ const (
 	// maxBeaconAge lets a login use the beacon of the last keepalive, and so take one round trip.
 	maxBeaconAge = clientKeepalive + 2*time.Second
 	// A healthy controller renews its lease every second.
-	degradedLeaseAge = 5 * time.Second
+	degradedLeaseAge     = 5 * time.Second
+	persistentRetryDelay = time.Minute
 )
 
 // session holds the token. Its times count suspend, so a device that wakes
@@ -31,6 +32,8 @@ type session struct {
 	expiry   clock.Instant
 	lifetime time.Duration
 	refresh  *time.Timer
+	// persistent keeps logging in even after the token has expired.
+	persistent bool
 }
 
 // Reauthenticate discards the session and returns once it has a new one. Open
@@ -40,6 +43,17 @@ func (c *Client) Reauthenticate(ctx context.Context) error {
 	c.session.token = ""
 	c.session.mutex.Unlock()
 	return c.Connect(ctx)
+}
+
+// keepInBackground maintains a session that nothing waits for. A host needs
+// none, but only a login tells it to renew its certificate for a new CA.
+func (s *session) keepInBackground() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.persistent && (clock.System{}).Now() >= s.expiry {
+		s.scheduleRefresh(drawDuration(time.Second, 0, 1))
+	}
+	s.persistent = true
 }
 
 // getToken makes at most one login attempt, which concurrent callers share.
@@ -94,9 +108,10 @@ func (s *session) logIn() (string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
-		// Once the token has expired, the next caller logs in.
 		if now < s.expiry {
 			s.scheduleRefresh(drawDuration(s.lifetime, 0.01, 0.04))
+		} else if s.persistent {
+			s.scheduleRefresh(drawDuration(persistentRetryDelay, 0.5, 1))
 		}
 		return "", err
 	}

@@ -1,0 +1,121 @@
+package sdk_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+func TestServicesFollowPolicy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	device := c.newClient("device")
+	expectView := func(minIndex uint64, expected ...sdk.Service) {
+		t.Helper()
+		// The second call is answered by digest.
+		for range 2 {
+			view, err := device.Services(c.newContext())
+			if err != nil || view.Index < minIndex || len(view.Services) != len(expected) || (expected != nil && !reflect.DeepEqual(view.Services, expected)) {
+				t.Fatalf("view=%+v error=%v, expected %+v at index %d or later", view, err, expected, minIndex)
+			}
+		}
+	}
+	echo := sdk.Service{Name: "echo", Attributes: []string{"test"}}
+	expectView(1, echo)
+	policy := &apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: selectNames("device"), Services: selectNames("echo", "secret")}
+	expectView(c.apply(store.Put(policy)), echo, sdk.Service{Name: "secret"})
+	policy.Identities = selectNames("host")
+	expectView(c.apply(store.Put(policy)))
+}
+
+func TestSessionIsRefreshedBeforeExpiry(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{sessionTTL: 5 * time.Second})
+	var loginCount atomic.Int64
+	device := c.newClient("device", sdk.WithLoginObserver(func(login sdk.Login) {
+		if login.Err == nil && login.Token != "" {
+			loginCount.Add(1)
+		}
+	}))
+	c.startEchoServer("host")
+	conn := c.dialEcho(device)
+	requireNoError(t, device.Reauthenticate(c.newContext()))
+	if count := loginCount.Load(); count < 2 {
+		t.Fatalf("login_count=%d after Reauthenticate, expected 2", count)
+	}
+	c.waitUntil("the idle client has refreshed twice", func() bool { return loginCount.Load() >= 4 })
+	c.dialEcho(device)
+	_, _ = conn.Write([]byte("older than its token"))
+	c.expectData(conn, "older than its token")
+}
+
+func TestClientLeavesForbiddenRouter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	c.startEchoServer("host", "edge-4")
+	device := c.newClient("device", sdk.WithRouters("edge-1", "edge-2", "edge-3"))
+	c.dialEcho(device)
+	c.apply(store.Put(&apiv1.Policy{
+		Name: "routers", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: &apiv1.Selector{All: true}, Routers: selectNames("edge-3", "edge-4"),
+	}))
+	if ingress := c.dialEcho(device).Route().Ingress; ingress != "edge-3" {
+		t.Errorf("ingress=%q, expected edge-3", ingress)
+	}
+}
+
+func TestIdleClientReconnects(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	device := c.newClient("device")
+	requireNoError(t, device.Connect(c.newContext()))
+	first := device.Router()
+	c.killNode(first)
+	c.waitUntil("the client has another router", func() bool { return device.Router() != first && device.Router() != "" })
+}
+
+// TestIdentityFileIsMaintained starts a host with an old
+// certificate and no router address.
+func TestIdentityFileIsMaintained(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	issuedAt := time.Now().Add(-pki.LeafLifetime / 2)
+	old, err := c.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.issueCredentials("host").ID, "host", c.nodes["host"].key, issuedAt)
+	requireNoError(t, err)
+	path := filepath.Join(t.TempDir(), "host.pem")
+	requireNoError(t, old.Save(path))
+	host, err := sdk.Open(c.newContext(), path, sdk.WithNetwork(c.newNetwork("host")), sdk.WithLogger(c.logger))
+	requireNoError(t, err)
+	defer host.Close()
+	_, err = host.Listen(c.newContext(), "echo")
+	requireNoError(t, err)
+	c.waitUntil("the file has a new certificate and router addresses", func() bool {
+		saved, err := pki.LoadCredentials(path)
+		requireNoError(t, err)
+		_, expiry, err := saved.ReadValidity()
+		requireNoError(t, err)
+		return time.Until(expiry) > pki.RenewalWindow && len(saved.Routers) > 0
+	})
+}
+
+func TestImportsNoServerCode(t *testing.T) {
+	t.Parallel()
+	output, err := exec.Command("go", "list", "-deps", ".").Output()
+	requireNoError(t, err)
+	if !strings.Contains(string(output), "internal/stream") {
+		t.Fatalf("unexpected output of go list: %s", output)
+	}
+	for _, forbidden := range []string{"go.etcd.io/", "cockroachdb/", "prometheus/", "internal/controller", "internal/router", "internal/sim"} {
+		if strings.Contains(string(output), forbidden) {
+			t.Errorf("the SDK imports %s, which every application would have to build", forbidden)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package sdk_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/net/nettest"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+func (c *cluster) connectPair(device *sdk.Client, listener *sdk.Listener) (dialed, accepted *sdk.Conn) {
+	c.Helper()
+	dialed, err := device.Dial(c.newContext(), "echo")
+	requireNoError(c, err)
+	conn, err := listener.Accept()
+	requireNoError(c, err)
+	return dialed, conn.(*sdk.Conn)
+}
+
+func TestConnConformance(t *testing.T) {
+	c := startCluster(t, clusterOptions{plainTCP: true})
+	listener, device := c.listen("host", "edge-3", "edge-4"), c.newClient("device", sdk.WithRouters("edge-1"))
+	for _, direction := range []string{"dialed first", "accepted first"} {
+		t.Run(direction, func(t *testing.T) {
+			nettest.TestConn(t, func() (first, second net.Conn, stop func(), err error) {
+				first, second = c.connectPair(device, listener)
+				if direction == "accepted first" {
+					first, second = second, first
+				}
+				return first, second, func() { _, _ = first.Close(), second.Close() }, nil
+			})
+		})
+	}
+	c.waitUntil("every circuit is closed", func() bool { return c.nodes["edge-1"].router.Stats().IngressCircuits == 0 })
+}
+
+func TestConnEndings(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	listener, device := c.listen("host", "edge-3"), c.newClient("device", sdk.WithRouters("edge-1"))
+
+	dialed, accepted := c.connectPair(device, listener)
+	if route := dialed.Route(); accepted.PeerName() != "device" || route.Ingress != "edge-1" || len(route.Path) != 3 {
+		t.Errorf("peer=%q route=%+v, expected device and three routers from edge-1", accepted.PeerName(), route)
+	}
+	_, _ = dialed.Write([]byte("request"))
+	requireNoError(t, dialed.CloseWrite())
+	if data, err := io.ReadAll(accepted); string(data) != "request" || err != nil {
+		t.Errorf("before a half-close: data=%q error=%v", data, err)
+	}
+	_, _ = accepted.Write([]byte("partial"))
+	c.expectData(dialed, "partial")
+	requireNoError(t, accepted.Abort())
+	if _, err := io.ReadAll(dialed); !errors.Is(err, sdk.ErrReset) || dialed.Err() == nil {
+		t.Errorf("after Abort: read error=%v Err=%v, expected ErrReset", err, dialed.Err())
+	}
+
+	dialed, accepted = c.connectPair(device, listener)
+	payload := bytes.Repeat([]byte("x"), 1<<20)
+	_, err := dialed.Write(payload)
+	requireNoError(t, errors.Join(err, dialed.Close(), device.Shutdown(c.newContext())))
+	if data, err := io.ReadAll(accepted); !bytes.Equal(data, payload) || err != nil {
+		t.Errorf("after Shutdown: size=%d error=%v, expected %d and EOF", len(data), err, len(payload))
+	}
+	if _, err := device.Dial(c.newContext(), "echo"); !errors.Is(err, sdk.ErrClosed) {
+		t.Errorf("Dial on a closed client: error=%v", err)
+	}
+
+	dialed, _ = c.connectPair(c.newClient("device"), listener)
+	c.apply(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_POLICY, Name: "dial"}}})
+	requireNoError(t, dialed.SetDeadline(time.Now().Add(testTimeout)))
+	if _, err := io.ReadAll(dialed); !errors.Is(err, sdk.ErrReset) || !errors.Is(err, sdk.ErrPermissionDenied) {
+		t.Errorf("after revocation: error=%v, expected ErrReset and ErrPermissionDenied", err)
+	}
+}
+
+func TestDialErrors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	device := c.newClient("device")
+	expectError := func(operation string, err, expected error) {
+		t.Helper()
+		if !errors.Is(err, expected) || errors.Is(err, sdk.ErrOutcomeUnknown) {
+			t.Errorf("%s: error=%v, expected %v", operation, err, expected)
+		}
+	}
+	_, err := device.DialEarly(c.newContext(), "secret", []byte("x"))
+	expectError("forbidden dial", err, sdk.ErrPermissionDenied)
+	_, err = device.Listen(c.newContext(), "echo")
+	expectError("forbidden bind", err, sdk.ErrPermissionDenied)
+	_, err = device.DialEarly(c.newContext(), "echo", make([]byte, sdk.MaxEarlyDataSize+1))
+	expectError("oversized early data", err, sdk.ErrInvalidArgument)
+	_, err = c.newClient("host", sdk.WithRouters("edge-9")).Listen(c.newContext(), "echo")
+	expectError("unknown router", err, sdk.ErrNotFound)
+
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_, err = device.Dial(ctx, "echo")
+	expectError("no host", err, sdk.ErrNoTerminator)
+	expectError("no host", err, context.DeadlineExceeded)
+
+	dialed := make(chan error)
+	go func() {
+		_, err := device.DialEarly(c.newContext(), "echo", make([]byte, sdk.MaxEarlyDataSize))
+		dialed <- err
+	}()
+	accepted, err := c.listen("host").Accept()
+	requireNoError(t, errors.Join(err, <-dialed))
+	c.expectData(accepted, string(make([]byte, sdk.MaxEarlyDataSize)))
+}
+
+func setPrecedence(host string, precedence apiv1.Precedence) *apiv1.Transaction {
+	return store.Put(&apiv1.HostSettings{Name: host, Service: "echo", Host: host, Precedence: precedence})
+}
+
+func TestEarlyDataMovesAfterRejection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{plainTCP: true})
+	target, err := net.Listen("tcp", reserveAddress(t))
+	requireNoError(t, err)
+	c.apply(store.Put(&apiv1.Terminator{
+		Name: "hosted", Service: "echo", Router: "edge-2", Target: target.Addr().String(), Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED,
+	}))
+	device := c.newClient("device", sdk.WithRouters("edge-1"))
+	conn, err := device.Dial(c.newContext(), "echo")
+	requireNoError(t, err)
+	if host := conn.Route().HostID; host != 0 {
+		t.Fatalf("host_id=%d, expected the router's own terminator", host)
+	}
+	requireNoError(t, target.Close())
+	server := c.startEchoServer("host", "edge-3")
+	c.dialEcho(device)
+	if count := server.acceptCount.Load(); count != 1 {
+		t.Errorf("accept_count=%d, expected 1", count)
+	}
+}
+
+func TestUnansweredEarlyDataStaysWithItsHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	c.apply(setPrecedence("other-host", apiv1.Precedence_PRECEDENCE_STANDBY))
+	c.startEchoServer("host", "edge-3", "edge-4")
+	device := c.newClient("device", sdk.WithRouters("edge-1"))
+	c.dialEcho(device)
+	standby := c.startEchoServer("other-host", "edge-2")
+	c.addFault(faultnet.Cut, "host", 0)
+
+	plainDial := make(chan error)
+	go func() {
+		_, err := device.Dial(c.newContext(), "echo")
+		plainDial <- err
+	}()
+	// The routers withdraw the silent host after 3 s.
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if _, err := device.DialEarly(ctx, "echo", []byte("pay once")); !errors.Is(err, sdk.ErrOutcomeUnknown) {
+		t.Errorf("error=%v, expected ErrOutcomeUnknown", err)
+	}
+	requireNoError(t, <-plainDial)
+	if count := standby.acceptCount.Load(); count != 1 {
+		t.Errorf("the standby accepted %d connections, expected only the one without early data", count)
+	}
+}

@@ -1,0 +1,105 @@
+package sdk_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+// startScriptedRouter returns a client of a router that grants the ID token
+// "staff" and passes lookups and opens to answer. A nil answer disconnects.
+func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev1.EdgeMessage) *sdk.Client {
+	now := time.Now()
+	root, err := pki.NewRoot(now)
+	requireNoError(t, err)
+	issuer, err := root.IssueController(1, "c1", nil, now)
+	requireNoError(t, err)
+	router, err := issuer.IssueCredentials(pki.RoleRouter, 1, "edge", pki.GenerateKey(), now)
+	requireNoError(t, err)
+	device, err := issuer.IssueCredentials(pki.RoleIdentity, 1, "device", pki.GenerateKey(), now)
+	requireNoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	welcome := &wirev1.EdgeMessage_Welcome{Welcome: &wirev1.Welcome{Beacon: &wirev1.Beacon{TimeMs: now.UnixMilli()}}}
+	go wire.ServeTLS(listener, router.ServerTLS(wire.ProtocolEdge), func(transport *tls.Conn) {
+		frames := wire.NewConn(transport, wire.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
+		defer frames.Close()
+		for reply := (&wirev1.EdgeMessage{Body: welcome}); reply != nil && frames.SendMessage(reply) == nil; {
+			request := &wirev1.DeviceMessage{}
+			if _, payload, err := frames.ReadFrame(); err != nil || request.UnmarshalVT(payload) != nil {
+				return
+			}
+			switch {
+			case request.GetLookup() != nil || request.GetOpen() != nil:
+				reply = answer(request)
+			case request.GetLogin().GetIdToken() == "staff":
+				reply = &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Login{Login: &wirev1.LoginReply{Token: "token", LifetimeMs: 600_000}}}
+			case request.GetLogin() != nil:
+				reply = newErrorMessage(apierror.Unauthenticated)
+			default:
+				reply = &wirev1.EdgeMessage{Body: welcome}
+			}
+			if reply != nil {
+				reply.RequestId = request.RequestId
+			}
+		}
+	})
+	device.Routers = []pki.RouterAddress{{Name: "edge", Address: listener.Addr().String()}}
+	client := sdk.New(device, sdk.WithIDTokenSource(func(context.Context) (string, error) { return "staff", nil }))
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func newErrorMessage(code apierror.Code) *wirev1.EdgeMessage {
+	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: apierror.ToProto(code)}}
+}
+
+func TestViewIndexNeverFalls(t *testing.T) {
+	newView := func(index uint64, name string) *wirev1.EdgeMessage {
+		encoded, err := (&wirev1.ServiceView{Services: []*wirev1.ServiceEntry{{Name: name}}}).MarshalVT()
+		requireNoError(t, err)
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: &wirev1.LookupReply{Index: index, Digest: []byte(name), View: encoded}}}
+	}
+	replies := make(chan *wirev1.EdgeMessage, 1)
+	requests := make(chan *wirev1.LookupRequest, 1)
+	client := startScriptedRouter(t, func(request *wirev1.DeviceMessage) *wirev1.EdgeMessage {
+		requests <- request.GetLookup()
+		return <-replies
+	})
+	for index, reply := range []*wirev1.EdgeMessage{newView(20, "new"), newErrorMessage(apierror.StaleReplica), newView(10, "old")} {
+		replies <- reply
+		view, err := client.Services(t.Context())
+		if err != nil || view.Index != 20 || view.Services[0].Name != "new" {
+			t.Fatalf("after reply %v: view=%+v error=%v, expected the view at index 20", reply, view, err)
+		}
+		if request := <-requests; index > 0 && (request.MinIndex != 20 || string(request.Digest) != "new") {
+			t.Errorf("request=%v, expected min_index=20 and the cached digest", request)
+		}
+	}
+}
+
+func TestDisconnectBeforeRouteLeavesOutcomeUnknown(t *testing.T) {
+	opens := make(chan *wirev1.OpenChannel, 100)
+	client := startScriptedRouter(t, func(request *wirev1.DeviceMessage) *wirev1.EdgeMessage {
+		if opens <- request.GetOpen(); len(opens) > 1 {
+			return nil
+		}
+		refusal := &wirev1.CloseChannel{Channel: request.GetOpen().Channel, Error: apierror.ToProto(apierror.Overloaded)}
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Close{Close: refusal}}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	if _, err := client.DialEarly(ctx, "echo", []byte("pay once")); !errors.Is(err, sdk.ErrOutcomeUnknown) || len(opens) != 2 {
+		t.Errorf("error=%v after %d opens, expected ErrOutcomeUnknown after one refused and one unanswered open", err, len(opens))
+	}
+}
