@@ -173,6 +173,12 @@ var violations = []violation{
 		h.Writes[1].RegionDurable = true
 		addRecovery(h, 4, 5)
 	}},
+	{"cluster never returns", "P1", "serves its writes", func(h *history.History) {
+		h.Reads = h.Reads[:3]
+		for _, at := range []time.Duration{210 * second, 215 * second, 221 * second} {
+			h.Reads = append(h.Reads, history.Read{Start: at, End: at, Linearizable: true, Code: apierror.NoQuorum})
+		}
+	}},
 	{"unknown write appears and vanishes", "P1", "linearizable", func(h *history.History) {
 		h.Reads = append(h.Reads, newRead(260*second, true, 14, 102, 102))
 	}},
@@ -242,6 +248,7 @@ var violations = []violation{
 	{"login needs the disk", "F1", "faulty disk", failForcedLogin(history.Fault{Kind: history.FaultDisk, Start: 30 * second, End: 40 * second, Controllers: []ids.Controller{4, 5}})},
 
 	{"one circuit keeps its dead owner", "F2", "new owner", func(h *history.History) { h.Ownerships[2].LiveChange = -39 }},
+	{"old owner is obeyed", "F2", "replaced owner", func(h *history.History) { h.OwnershipViolations = make([]history.OwnershipViolation, 1) }},
 	{"broken stream is lost", "F2", "survives", func(h *history.History) { h.Streams[1].End, h.Streams[1].Code = 52*second, apierror.CircuitLost }},
 	{"broken stream hangs", "F2", "survives", func(h *history.History) { h.Gaps[0].End = 70 * second }},
 

@@ -64,7 +64,9 @@ func (a *Analysis) IsProtected(stream history.Stream) bool {
 
 // checkCircuits is P5.
 func (a *Analysis) checkCircuits(result *Result) {
-	a.checkSingleOwner(result.addRule("a router obeys one owner for each circuit"))
+	a.checkSingleOwner(result.addRule("a router obeys one owner for each circuit"), func(sum history.Ownership) uint32 {
+		return sum.Accepted + sum.Adopted + sum.Obeyed + sum.Rejected
+	})
 	flowing := result.addEssentialRule("an intact stream keeps flowing through controller faults")
 	integrity := result.addRule("no byte is lost, repeated, reordered or changed")
 	for _, connect := range a.Connects {
@@ -108,9 +110,9 @@ func (a *Analysis) findLastProgress(stream history.Stream) time.Duration {
 	return last
 }
 
-func (a *Analysis) checkSingleOwner(rule *Rule) {
+func (a *Analysis) checkSingleOwner(rule *Rule, countEvents func(history.Ownership) uint32) {
 	for _, ownership := range a.ownerships {
-		rule.EventCount += int(ownership.Accepted + ownership.Adopted + ownership.Obeyed + ownership.Rejected)
+		rule.EventCount += int(countEvents(ownership))
 	}
 	for _, violation := range a.OwnershipViolations {
 		rule.addViolation("at %s: %s", violation.At, violation.Description)

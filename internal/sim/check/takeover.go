@@ -72,7 +72,7 @@ func (a *Analysis) replayOwnership(takeover *Takeover) {
 	}
 }
 
-// checkTakeovers is F2. That a takeover does not race the old owner is P5's single-owner rule.
+// checkTakeovers is F2.
 func (a *Analysis) checkTakeovers(result *Result) {
 	rule := result.addEssentialRule("every orphaned circuit gets a new owner within 60 s")
 	getAvailable := func(s *state) controllerSet {
@@ -90,6 +90,7 @@ func (a *Analysis) checkTakeovers(result *Result) {
 			rule.EventCount += takeover.CircuitCount
 		}
 	}
+	a.checkSingleOwner(result.addRule("a replaced owner's commands are rejected"), func(sum history.Ownership) uint32 { return sum.Rejected })
 	a.checkRepairs(result.addRule("a stream survives the loss of a router"))
 }
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,13 @@ import (
 // RefusalLimit bounds the answer to a write or linearizable read without quorum.
 const RefusalLimit = time.Second
 
+// outageLimit bounds how long a majority may fail every linearizable read.
+const outageLimit = 10 * time.Second
+
 // checkWrites is P1.
 func (a *Analysis) checkWrites(result *Result) {
 	a.checkDurability(result.addEssentialRule("an acknowledged write is never lost"))
+	a.checkProgress(result.addRule("a majority serves its writes again within 10 s"))
 	a.checkLinearizability(result.addRule("writes and linearizable reads are linearizable"))
 	a.checkAtomicity(result.addRule("a write never applies partially"))
 	a.checkRefusedWrites(result.addRule("a refused write never applies"))
@@ -110,6 +115,27 @@ func (a *Analysis) checkDurability(rule *Rule) {
 			return ok && last > merged.end+a.run.Skew
 		}) {
 			rule.EventCount++
+		}
+	}
+}
+
+// checkProgress catches writes that are lost because no controller ever serves
+// them again, which no successful read can show.
+func (a *Analysis) checkProgress(rule *Rule) {
+	getAvailable := func(s *state) controllerSet { return s.quorate & s.reachable }
+	outageStart := history.Forever
+	for _, read := range slices.SortedFunc(slices.Values(a.Reads), func(a, b history.Read) int { return cmp.Compare(a.Start, b.Start) }) {
+		if !read.Linearizable || a.Truth.intersect(read.Start, read.End, getAvailable)&a.Truth.getCandidates(read.Controller) == 0 {
+			continue
+		}
+		rule.EventCount++
+		if read.Code == 0 {
+			outageStart = history.Forever
+		} else if outageStart > read.Start || a.Truth.intersect(outageStart, read.Start, getAvailable) == 0 {
+			outageStart = read.Start
+		} else if read.Start-outageStart > outageLimit {
+			rule.addViolation("every linearizable read from %s to %s failed, the last with %s", outageStart, read.Start, describeCode(read.Code))
+			outageStart = read.Start
 		}
 	}
 }

@@ -185,7 +185,8 @@ func (t *timeline) measureControllers(recorded *history.History) (memory, proces
 		resident, load := t.newSeries(controller.Name, math.NaN()), t.newSeries(controller.Name, math.NaN())
 		previous := history.ProcessSample{At: history.Forever}
 		for _, sample := range samples {
-			if sample.Controller != controller.ID {
+			// A process that has just died has no memory.
+			if sample.Controller != controller.ID || sample.RSSBytes == 0 {
 				continue
 			}
 			t.setValue(resident, sample.At, float64(sample.RSSBytes)/(1<<20))
