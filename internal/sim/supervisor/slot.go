@@ -76,7 +76,7 @@ func (s *slot) countProcessors() int {
 	if s.Role == scenario.Controller {
 		return min(available, maxProcessors)
 	}
-	return min(available, maxProcessors, max(4, 2*available/len(s.supervisor.slots)))
+	return min(available, maxProcessors, max(4, 4*available/len(s.supervisor.slots)))
 }
 
 func (s *slot) startChild() error {

@@ -97,6 +97,9 @@ type reply struct {
 	wrong bool
 }
 
+// repeatDelay precedes the repeat of a request whose outcome is unknown.
+const repeatDelay = 5 * time.Millisecond
+
 var errWrongReply = apierror.New(apierror.Internal, "the reply failed verification")
 
 // sendRequest dials service with a random request as early data, and verifies
@@ -107,6 +110,11 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *p
 	fillPattern(buffers.request, rand.Uint64(), uint64(d.Identity))
 	buffers.request[0] = kind
 	conn, err := client.DialEarly(ctx, service.Name, buffers.request)
+	// The SDK never repeats early data that a host may have got. This request is
+	// idempotent, so the device does, within the same deadline.
+	for errors.Is(err, sdk.ErrOutcomeUnknown) && process.Sleep(ctx, repeatDelay) {
+		conn, err = client.DialEarly(ctx, service.Name, buffers.request)
+	}
 	if err != nil {
 		return reply{arrival: d.owner.child.Now(), err: err}
 	}
