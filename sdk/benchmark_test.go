@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,12 +19,21 @@ import (
 )
 
 const (
-	transferSize = 1 << 30
+	transferSize = 1 << 29
 	chunkSize    = 256 << 10
 )
 
-// measureTransfer returns how long transferSize bytes take, and verifies their checksum.
-func measureTransfer(b *testing.B, source io.Writer, destination io.Reader) time.Duration {
+// transferCost accumulates wall time and the CPU time of the whole process.
+type transferCost struct{ wallTime, cpuTime time.Duration }
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measureTransfer sends transferSize bytes, and verifies their checksum.
+func (c *transferCost) measureTransfer(b *testing.B, source io.Writer, destination io.Reader) {
 	chunk := make([]byte, chunkSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(chunk)
 	table := crc32.MakeTable(crc32.Castagnoli)
@@ -31,7 +41,7 @@ func measureTransfer(b *testing.B, source io.Writer, destination io.Reader) time
 	for range transferSize / chunkSize {
 		_, _ = expected.Write(chunk)
 	}
-	start := time.Now()
+	start, cpuStart := time.Now(), readCPUTime(b)
 	go func() {
 		for range transferSize / chunkSize {
 			if _, err := source.Write(chunk); err != nil {
@@ -43,7 +53,8 @@ func measureTransfer(b *testing.B, source io.Writer, destination io.Reader) time
 	if err != nil || size != transferSize || received.Sum32() != expected.Sum32() {
 		b.Fatalf("size=%d checksum=%x error=%v, expected %d and %x", size, received.Sum32(), err, transferSize, expected.Sum32())
 	}
-	return time.Since(start)
+	c.wallTime += time.Since(start)
+	c.cpuTime += readCPUTime(b) - cpuStart
 }
 
 // connectRelayChain returns the ends of four TLS connections that three io.Copy relays join.
@@ -79,15 +90,17 @@ func BenchmarkThroughput(b *testing.B) {
 		b.Fatalf("path=%v, expected three routers", path)
 	}
 	source, destination := c.connectRelayChain()
-	var overlayTime, relayTime time.Duration
+	var overlay, relay transferCost
 	for b.Loop() {
-		overlayTime += measureTransfer(b, dialed, accepted)
-		relayTime += measureTransfer(b, source, destination)
+		overlay.measureTransfer(b, dialed, accepted)
+		relay.measureTransfer(b, source, destination)
 	}
 	megabytes := float64(b.N) * transferSize / 1e6
-	b.ReportMetric(megabytes/overlayTime.Seconds(), "overlay-MB/s")
-	b.ReportMetric(megabytes/relayTime.Seconds(), "relay-MB/s")
-	b.ReportMetric(relayTime.Seconds()/overlayTime.Seconds(), "ratio")
+	b.ReportMetric(megabytes/overlay.wallTime.Seconds(), "overlay-MB/s")
+	b.ReportMetric(megabytes/relay.wallTime.Seconds(), "relay-MB/s")
+	b.ReportMetric(overlay.cpuTime.Seconds()/megabytes*1e3, "overlay-cpu-s/GB")
+	b.ReportMetric(relay.cpuTime.Seconds()/megabytes*1e3, "relay-cpu-s/GB")
+	b.ReportMetric(relay.wallTime.Seconds()/overlay.wallTime.Seconds(), "ratio")
 }
 
 // BenchmarkConnect sends 256 bytes, reads a 1 KiB reply and closes. It counts the
