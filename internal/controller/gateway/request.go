@@ -51,7 +51,8 @@ func (r *request) submit(size int) {
 		return
 	}
 	c.gateway.scheduler.Submit(lane, schedule.Request{
-		Task: r, Class: class, Required: required, Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
+		Task: r, Class: class, Required: required, Cheap: (class == schedule.Dial || class == schedule.Lookup) && r.operation != operationDigest,
+		Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
 	})
 }
 

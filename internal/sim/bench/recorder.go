@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
@@ -59,6 +60,7 @@ type recorder struct {
 	startedAt       clock.Instant
 	latencies, lags histogram
 	windows         []window
+	shedCount       atomic.Int64
 	pendingCount    atomic.Int64
 	wrongAnswer     atomic.Pointer[error]
 }
@@ -88,6 +90,8 @@ func (o operation) finish(answeredAt clock.Instant, err error) {
 	if err != nil {
 		if errors.Is(err, errWrongAnswer) {
 			o.recorder.wrongAnswer.CompareAndSwap(nil, new(err))
+		} else if errors.Is(err, apierror.Overloaded) {
+			o.recorder.shedCount.Add(1)
 		}
 		return
 	}

@@ -9,8 +9,8 @@ package schedule
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -75,6 +75,8 @@ type Request struct {
 	Class Class
 	// Required tasks are never shed. A full lane blocks their submitter instead.
 	Required bool
+	// Cheap tasks may run inside Submit. Their lane must have a single submitter.
+	Cheap    bool
 	Identity uint32
 	// Size is the memory that the task holds, in bytes.
 	Size      int
@@ -85,6 +87,12 @@ type Request struct {
 type Lane struct {
 	// Ordered makes each task finish before the next starts.
 	Ordered bool
+
+	// unfinishedCount counts the tasks that are queued or on a worker.
+	unfinishedCount atomic.Int32
+	// These two belong to the submitter of cheap tasks.
+	inlinePeriodEnd clock.Instant
+	inlineCount     int32
 
 	// The other fields are guarded by Scheduler.mutex.
 	requests        queue[Request]
@@ -109,8 +117,11 @@ func (c *classState) isCongested(now clock.Instant) bool {
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	workers   sync.WaitGroup
-	readClock func() clock.Instant
+	workers      sync.WaitGroup
+	readClock    func() clock.Instant
+	done         chan struct{}
+	inlineBudget atomic.Int32
+	_            [64]byte // Keeps inlineBudget out of the cache line of mutex.
 
 	// mutex is a leaf: no Task method runs under it.
 	mutex         sync.Mutex
@@ -123,17 +134,26 @@ type Scheduler struct {
 
 // New starts workerCount workers.
 func New(workerCount int) *Scheduler {
-	s := &Scheduler{readClock: clock.ReadProcessClock}
-	s.laneScheduled.L, s.laneDrained.L = &s.mutex, &s.mutex
+	s := newScheduler(clock.ReadProcessClock)
+	s.startPollProbe()
 	for range workerCount {
 		s.workers.Go(s.runWorker)
 	}
 	return s
 }
 
+func newScheduler(readClock func() clock.Instant) *Scheduler {
+	s := &Scheduler{readClock: readClock, done: make(chan struct{})}
+	s.laneScheduled.L, s.laneDrained.L = &s.mutex, &s.mutex
+	return s
+}
+
 // Close drops the queued tasks and waits for the running ones.
 func (s *Scheduler) Close() {
 	s.mutex.Lock()
+	if !s.closed {
+		close(s.done)
+	}
 	s.closed = true
 	s.laneScheduled.Broadcast()
 	s.laneDrained.Broadcast()
@@ -152,8 +172,11 @@ func (s *Scheduler) QueuedCount() int {
 	return count
 }
 
-// Submit queues request on lane, or refuses it at once.
+// Submit runs request, queues it on lane, or refuses it at once.
 func (s *Scheduler) Submit(lane *Lane, request Request) {
+	if s.tryInline(lane, &request) {
+		return
+	}
 	if reason := s.enqueue(lane, request); reason != "" {
 		request.Task.Refuse(NewOverloadError(reason))
 	}
@@ -188,6 +211,7 @@ func (s *Scheduler) enqueue(lane *Lane, request Request) (refusalReason string) 
 		}
 		*identityLength++
 	}
+	lane.unfinishedCount.Add(1)
 	lane.requests.push(request)
 	lane.size += request.Size
 	if class.queuedCount++; class.queuedCount == 1 {
@@ -221,11 +245,11 @@ type turn struct {
 	accepted, expired []Task
 }
 
+// runWorker never yields between turns. It would queue behind the readers of
+// every busy connection, and requests would time out while processors read more.
 func (s *Scheduler) runWorker() {
 	var current turn
 	for s.runTurn(&current) {
-		// The goroutines that write the turn's replies wait behind this one.
-		runtime.Gosched()
 	}
 }
 
@@ -240,6 +264,7 @@ func (s *Scheduler) runTurn(current *turn) bool {
 	for _, task := range current.accepted {
 		task.Run()
 	}
+	current.lane.unfinishedCount.Add(-int32(len(current.expired) + len(current.accepted)))
 	clear(current.expired)
 	clear(current.accepted)
 	s.finishTurn(current)

@@ -24,6 +24,7 @@ type source struct {
 	identity            uint32
 	cost                time.Duration
 	runCount, shedCount int
+	cheap               bool
 	required            bool
 	lastRefusal         error
 }
@@ -36,8 +37,8 @@ type simulation struct {
 }
 
 func newSimulation() *simulation {
-	sim := &simulation{scheduler: New(0)}
-	sim.scheduler.readClock = func() clock.Instant { return sim.now }
+	sim := &simulation{}
+	sim.scheduler = newScheduler(func() clock.Instant { return sim.now })
 	return sim
 }
 
@@ -47,7 +48,7 @@ func (sim *simulation) submit(from *source, count int) {
 			run:    func() { from.runCount++; sim.now = sim.now.Add(from.cost) },
 			refuse: func(err error) { from.shedCount++; from.lastRefusal = err },
 		}
-		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Identity: from.identity, Required: from.required, ArrivedAt: sim.now})
+		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Identity: from.identity, Required: from.required, Cheap: from.cheap, ArrivedAt: sim.now})
 	}
 }
 
@@ -141,7 +142,7 @@ func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
 	const taskCount = 5 * maxLaneLength
 	next, done := 0, make(chan struct{})
 	for i := range taskCount {
-		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(classCount)), Required: true, Task: testTask{run: func() {
+		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(classCount)), Required: true, Cheap: i%5 > 0, Task: testTask{run: func() {
 			if next != i {
 				t.Errorf("task %d ran at position %d", i, next)
 			}
@@ -151,4 +152,25 @@ func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
 		}}})
 	}
 	<-done
+}
+
+func TestInlineBudgetFollowsPollDelay(t *testing.T) {
+	sim := newSimulation()
+	countInline := func() int {
+		from := &source{lane: &Lane{}, class: Dial, cheap: true}
+		sim.submit(from, 2*maxInlineBudget)
+		return from.runCount
+	}
+	for range 100 {
+		sim.scheduler.adjustInlineBudget(maxPollDelay)
+	}
+	if count := countInline(); count != maxInlineBudget {
+		t.Errorf("inline count = %d, expected %d", count, maxInlineBudget)
+	}
+	for range 10 {
+		sim.scheduler.adjustInlineBudget(maxPollDelay + 1)
+	}
+	if count := countInline(); count != 0 {
+		t.Errorf("after a long poll delay, inline count = %d, expected 0", count)
+	}
 }
