@@ -19,6 +19,8 @@ commands in a row exited with `NO_QUORUM` after 765, 213, 212, 212 and 201 ms (f
 **Slow or silent.** A 50,000-object transaction can take longer than any timeout that would detect silence within 1 s. So the client
 probes on the same HTTP/2 connection while it waits, and measures silence from the probe. It asks a second controller after 200 ms
 and reports `OUTCOME_UNKNOWN` after 750 ms. A controller that answers probes may take as long as it needs.
+A 65 MiB request under `-race` on 2 cores once ended as `OUTCOME_UNKNOWN` after that much silence, in a test whose client and
+controller share a process. Since then the client discounts its own pauses, and the controller refuses an oversized length unread.
 
 **Which errors settle a write.** A denial from a second controller says nothing about an unanswered first attempt. Only errors from the
 log carry an index, so the client treats those alone as final. Handlers remove the index from errors that they decide before proposing.

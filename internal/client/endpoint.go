@@ -120,17 +120,22 @@ func (e *endpoint) requestHealth(ctx context.Context) error {
 type silenceMonitor struct {
 	endpoint *endpoint
 	// probedAt is when the oldest unanswered probe was sent, or 0.
-	probedAt clock.Instant
+	probedAt, measuredAt clock.Instant
+	silence              time.Duration
 }
 
 // measureSilence returns how long the controller has left a probe unanswered.
-// Measuring from the probe keeps a pause of this process from counting.
+// Call it every monitorInterval. A longer gap is a pause of this process, in
+// which no answer could be read, so it does not count in full.
 func (m *silenceMonitor) measureSilence() time.Duration {
 	now := clock.ReadProcessClock()
+	elapsed := min(now.Sub(m.measuredAt), 4*monitorInterval)
+	m.measuredAt = now
 	if m.probedAt != 0 && clock.Instant(m.endpoint.lastReceived.Load()) < m.probedAt {
-		return now.Sub(m.probedAt)
+		m.silence += elapsed
+		return m.silence
 	}
-	m.probedAt = 0
+	m.probedAt, m.silence = 0, 0
 	if !m.endpoint.isResponsive() {
 		m.probedAt = now
 		m.endpoint.startProbe()

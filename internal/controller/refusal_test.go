@@ -140,7 +140,7 @@ func TestJSONRequests(t *testing.T) {
 		{"stale replica", admin, apiv1connect.DeviceServiceListServicesProcedure, `{"min_index": 9999}`, httpResult{503, "STALE_REPLICA", "min_index=9999"}},
 		{"anonymous write", anonymous, apiv1connect.ConfigServiceApplyProcedure, oversized, httpResult{401, "UNAUTHENTICATED", "client certificate"}},
 		{"anonymous login", anonymous, apiv1connect.DeviceServiceLoginProcedure, "{}", httpResult{401, "UNAUTHENTICATED", "client certificate"}},
-		{"oversized request", anonymous, apiv1connect.DeviceServiceEnrollProcedure, oversized, httpResult{429, "", "65536"}},
+		{"oversized request", anonymous, apiv1connect.DeviceServiceEnrollProcedure, oversized, httpResult{400, "INVALID_ARGUMENT", "65536"}},
 		{"peer procedure", admin, apiv1connect.BlockServiceShareBlocksProcedure, "{}", httpResult{403, "PERMISSION_DENIED", "not a member"}},
 		{"local procedure", admin, apiv1connect.LocalServiceRecoverProcedure, "{}", httpResult{404, "", ""}},
 	} {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
@@ -139,7 +140,8 @@ func (s *Server) authorizeDiagnosis(ctx context.Context, minIndex uint64) (state
 	return s.readState(), err
 }
 
-func (s *Server) authorizeController(ctx context.Context) error {
+func (s *Server) authorizeController(request *http.Request) error {
+	ctx := request.Context()
 	peer, err := readPeer(ctx)
 	if err != nil {
 		return err

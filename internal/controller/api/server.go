@@ -62,12 +62,12 @@ func (s *Server) NewHandler() *http.ServeMux {
 	mountService(apiv1connect.NewClusterServiceHandler(s, options))
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
-	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, authorizeBeforeBody(limitBody(applyHandler, maxApplyRequestSize), func(ctx context.Context) error {
-		_, err := s.authorizeWrite(ctx)
+	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(applyHandler, maxApplyRequestSize), func(request *http.Request) error {
+		_, err := s.authorizeWrite(request.Context())
 		return err
 	}))
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
-	mux.Handle(sharePath, authorizeBeforeBody(limitBody(shareHandler, maxShareRequestSize), s.authorizeController))
+	mux.Handle(sharePath, checkBeforeBody(limitBody(shareHandler, maxShareRequestSize), s.authorizeController))
 
 	mux.HandleFunc("GET /healthz", s.serveHealth)
 	mux.HandleFunc("GET /.well-known/jwks.json", s.serveJWKS)
@@ -106,16 +106,22 @@ func encodeError(err error) error {
 	return apicodec.EncodeError(err)
 }
 
-// limitBody stops reading at maxSize. Connect's own limit bounds the decompressed
-// message, but reads the rest of an oversized body to report its size.
+// limitBody refuses a declared length above maxSize unread, and stops reading any
+// other body there. Connect's own limit bounds the decompressed message, but
+// reads the rest of an oversized body to report its size.
 func limitBody(next http.Handler, maxSize int64) http.Handler {
-	return http.MaxBytesHandler(next, maxSize)
+	return checkBeforeBody(http.MaxBytesHandler(next, maxSize), func(request *http.Request) error {
+		if request.ContentLength > maxSize {
+			return apierror.New(apierror.InvalidArgument, "the request has %d bytes, expected at most %d", request.ContentLength, maxSize)
+		}
+		return nil
+	})
 }
 
-func authorizeBeforeBody(next http.Handler, authorize func(context.Context) error) http.Handler {
+func checkBeforeBody(next http.Handler, check func(*http.Request) error) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if err := authorize(request.Context()); err != nil {
+		if err := check(request); err != nil {
 			_ = errorWriter.Write(writer, request, encodeError(err))
 			return
 		}
