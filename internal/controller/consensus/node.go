@@ -137,6 +137,9 @@ func Start(options Options) (*Node, error) {
 	}()
 	if err := n.replay(); err != nil {
 		n.Close()
+		if errors.Is(err, storage.ErrCorruptLog) || errors.Is(err, replica.ErrCorruptSnapshot) {
+			err = fmt.Errorf("%w; move the directory away, and the controller rejoins from its peers", err)
+		}
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDirectory, err)
 	}
 	n.workers.Go(n.runLoop)

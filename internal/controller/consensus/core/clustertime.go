@@ -65,7 +65,7 @@ func (c *Core) tickTime() {
 	if c.election.isLeader {
 		c.coldStartTime()
 	}
-	if c.time.queryNonce != 0 && c.now.Sub(c.time.querySentAt) < timeQueryInterval {
+	if c.time.source == timeFromCluster || c.time.queryNonce != 0 && c.now.Sub(c.time.querySentAt) < timeQueryInterval {
 		return
 	}
 	c.time.queryNonce, c.time.querySentAt = c.drawNonce(), c.now
@@ -81,7 +81,7 @@ func (c *Core) tickTime() {
 func (c *Core) answerTimeRequest(sender *peer, request *peerv1.TimeRequest) {
 	c.sendMessage(sender, &peerv1.Message{
 		TimeNs: c.getClusterTime(),
-		Body:   &peerv1.Message_TimeReply{TimeReply: &peerv1.TimeReply{Nonce: request.GetNonce()}},
+		Body:   &peerv1.Message_TimeReply{TimeReply: &peerv1.TimeReply{Nonce: request.GetNonce(), WallMs: c.config.Clock.Wall().UnixMilli()}},
 	})
 }
 
@@ -90,7 +90,7 @@ func (c *Core) handleTimeReply(sender *peer, reply *peerv1.TimeReply, peerTime i
 		return
 	}
 	if peerTime == 0 {
-		sender.lacksTimeAt = c.now
+		sender.lacksTimeAt, sender.wallMs = c.now, reply.WallMs
 		return
 	}
 	c.adjustTime(peerTime, c.time.querySentAt, c.now)
@@ -113,23 +113,26 @@ func (c *Core) HandleRouterTime(upperBound time.Time, answeredAt clock.Instant) 
 	c.resumeAfterReboot(current)
 }
 
-// readMedianWall returns the lower median of the reachable controllers' wall
-// clocks and their count. A time too low is bounded by the stored renewal,
-// while one too high would expire certificates.
-func (c *Core) readMedianWall() (median int64, count int) {
-	walls := append(make([]int64, 0, 8), c.config.Clock.Wall().UnixNano())
-	for _, peer := range c.peers {
-		if c.isReachable(peer) {
-			walls = append(walls, peer.status.WallMs*int64(time.Millisecond)+int64(c.now.Sub(peer.heardAt)))
-		}
-	}
+// selectMedian returns the lower median of wall clocks. A time too low is
+// bounded by the stored renewal, while one too high would expire certificates.
+func selectMedian(walls []int64) int64 {
 	slices.Sort(walls)
-	return walls[(len(walls)-1)/2], len(walls)
+	return walls[(len(walls)-1)/2]
+}
+
+// advanceWall returns, in Unix nanoseconds, what a wall clock that showed wallMs at readAt shows now.
+func (c *Core) advanceWall(wallMs int64, readAt clock.Instant) int64 {
+	return wallMs*int64(time.Millisecond) + int64(c.now.Sub(readAt))
 }
 
 func (c *Core) slewTime() {
-	median, _ := c.readMedianWall()
-	c.time.origin += min(max(median-c.getClusterTime(), -maxSlew), maxSlew)
+	walls := append(make([]int64, 0, 8), c.config.Clock.Wall().UnixNano())
+	for _, peer := range c.peers {
+		if c.isReachable(peer) {
+			walls = append(walls, c.advanceWall(peer.status.WallMs, peer.heardAt))
+		}
+	}
+	c.time.origin += min(max(selectMedian(walls)-c.getClusterTime(), -maxSlew), maxSlew)
 }
 
 // coldStartTime sets cluster time once no reachable controller knows it.
@@ -139,15 +142,21 @@ func (c *Core) coldStartTime() {
 	if isRestart && c.uptime < witnessWait || c.countSpareVoters(nil) < 0 {
 		return
 	}
-	start, wallCount := c.readMedianWall()
-	mayKnowTime := func(peer *peer) bool { return c.isReachable(peer) && c.now.Sub(peer.lacksTimeAt) > 2*timeQueryInterval }
+	walls, mayKnowTime := []int64{c.config.Clock.Wall().UnixNano()}, false
+	for _, peer := range c.peers {
+		if c.now.Sub(peer.lacksTimeAt) <= 2*timeQueryInterval {
+			walls = append(walls, c.advanceWall(peer.wallMs, peer.lacksTimeAt))
+		} else if c.isReachable(peer) {
+			mayKnowTime = true
+		}
+	}
 	// More answers can prevent a step, but a peer that gives none delays the start only briefly.
-	if c.now.Sub(c.election.electedAt) < witnessWait &&
-		(slices.ContainsFunc(c.peers, mayKnowTime) || isRestart && wallCount < min(3, len(c.served.Controllers))) {
+	if c.uptime-c.election.electedAt < witnessWait && (mayKnowTime || isRestart && len(walls) < min(3, len(c.served.Controllers))) {
 		return
 	}
+	start := selectMedian(walls)
 	if routerTime := c.time.origin + int64(c.now); c.time.source == timeFromRouters &&
-		(wallCount < 3 || max(routerTime-start, start-routerTime) < maxRouterDisagreement) {
+		(len(walls) < 3 || max(routerTime-start, start-routerTime) < maxRouterDisagreement) {
 		start = routerTime
 	}
 	c.time.origin, c.time.source = max(start, c.disk.metadata.Renewal.GetTimeNs())-int64(c.now), timeFromCluster

@@ -198,6 +198,7 @@ func (c *Core) Receive(message Message) {
 	body := message.Body
 	if status := body.GetStatus(); status != nil {
 		c.observeEpoch(status.Epoch)
+		c.reportRival(message.Peer, status.Epoch)
 	}
 	if c.isSuspended() || body.EpochTag != c.EpochTag() {
 		return

@@ -14,6 +14,9 @@ const (
 	// refuses work that needs its disk.
 	diskStallTimeout = 2 * time.Second
 	diskRetryDelay   = 500 * time.Millisecond
+	// maxMetadataRecords bounds the log of an idle cluster, which grows by
+	// renewals alone and so never reaches a checkpoint. It is about three hours of them.
+	maxMetadataRecords = 20_000
 )
 
 // diskState groups changes into batches, with one in flight at a time. The
@@ -27,6 +30,9 @@ type diskState struct {
 	dirty, metadataDirty, needsRewrite bool
 	entries, overlay                   []*peerv1.Entry
 	afterNext                          []func()
+
+	// metadataRecordCount counts the batches with metadata since the last rewrite.
+	metadataRecordCount int
 
 	// inFlight is the counter that the batch in flight makes durable, or nil.
 	inFlight      *wirev1.DiskCounter
@@ -77,13 +83,15 @@ func (c *Core) startBatch() {
 	}
 	disk.hardState.DiskCounter++
 	batch := &peerv1.LogBatch{HardState: disk.hardState.CloneVT(), Entries: disk.entries, Overlay: disk.overlay}
-	if disk.needsRewrite {
+	if disk.needsRewrite || disk.metadataRecordCount >= maxMetadataRecords {
+		disk.metadataRecordCount = 0
 		scheduled := c.log.scheduled
 		batch.Base = &peerv1.LogBase{Index: scheduled.index, Term: scheduled.term, Membership: c.log.membership}
 		batch.Entries = c.readLogAfter(scheduled.index)
 		batch.Overlay = slices.Clone(c.history.listAfter(disk.metadata.SnapshotIndex))
 	}
-	if disk.needsRewrite || disk.metadataDirty {
+	if batch.Base != nil || disk.metadataDirty {
+		disk.metadataRecordCount++
 		batch.Metadata = disk.metadata.CloneVT()
 		batch.Metadata.Witnessed = c.listWitnessed()
 	}

@@ -70,6 +70,15 @@ func (c *Core) isRivalEpoch(epoch *wirev1.ClusterEpoch) bool {
 	return epoch.GetNumber() == own.GetNumber() && !bytes.Equal(epoch.GetId(), own.GetId())
 }
 
+// reportRival warns about two recoveries that excluded each other. Neither side yields.
+func (c *Core) reportRival(id ids.Controller, epoch *wirev1.ClusterEpoch) {
+	sender, rival := c.findOrAddPeer(id), c.isRivalEpoch(epoch)
+	if rival && !sender.rival {
+		c.config.Logger.Error("a peer runs a rival cluster epoch; stop one side and empty its data directories", "peer_id", id, "cluster_epoch", epoch.GetNumber())
+	}
+	sender.rival = rival
+}
+
 // observeEpoch follows a newer epoch if this controller is a named survivor or
 // holds no data, and fences it otherwise.
 func (c *Core) observeEpoch(epoch *wirev1.ClusterEpoch) {

@@ -30,13 +30,17 @@ type peer struct {
 	// counter is the greatest heard, in any process.
 	counter *wirev1.DiskCounter
 
+	// rival means that the peer's last Status had another epoch of the same number.
+	rival bool
+
 	// snapshotTo is the Raft ID of an unanswered MsgSnap, or 0.
 	snapshotTo     uint64
 	snapshotSentAt clock.Instant
 	// catchUpAskedAt is when the peer was asked for entries without result, or never.
 	catchUpAskedAt clock.Instant
-	// lacksTimeAt is when the peer last said that it does not know cluster time.
+	// lacksTimeAt is when the peer last said that it does not know cluster time, and wallMs is its wall clock then.
 	lacksTimeAt clock.Instant
+	wallMs      int64
 }
 
 func (c *Core) isReachable(peer *peer) bool {

@@ -31,9 +31,10 @@ const (
 type electionState struct {
 	leader          uint64
 	isLeader        bool
-	electedAt       clock.Instant
 	leaderContactAt clock.Instant
 	campaignAt      clock.Instant
+	// electedAt is the uptime at the last change of leader.
+	electedAt time.Duration
 }
 
 // getController returns the controller that holds or held raftID.
@@ -173,7 +174,7 @@ func (c *Core) handleReady(ready raft.Ready) {
 	if state := ready.SoftState; state != nil {
 		if state.Lead != c.election.leader && state.Lead != raft.None {
 			c.config.Logger.Info("leader elected", "leader_id", getController(state.Lead), "term", c.getTerm())
-			c.election.electedAt, c.renewal.roundSentAt = c.now, never
+			c.election.electedAt, c.renewal.roundSentAt = c.uptime, never
 		}
 		c.election.leader, c.election.isLeader = state.Lead, state.RaftState == raft.StateLeader
 	}

@@ -139,7 +139,10 @@ func (c *Core) explainRefusal() error {
 	if !c.isReady() && slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.NotReady, "the controller is joining the cluster")
 	}
-	return apierror.New(apierror.NoQuorum, "no leader with a majority is reachable: reachable_voters=%d voters=%d",
+	if c.countSpareVoters(nil) >= 0 {
+		return apierror.New(apierror.NoQuorum, "no leader confirmed a majority within timeout=%s", quorumTimeout)
+	}
+	return apierror.New(apierror.NoQuorum, "no majority is reachable: reachable_voters=%d voters=%d",
 		c.countVoters(c.isIntact), c.countVoters(func(*peerv1.Member) bool { return true }))
 }
 

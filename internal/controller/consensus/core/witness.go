@@ -13,6 +13,9 @@ import (
 const (
 	// witnessWait is how long routers get to reconnect to a restarted member.
 	witnessWait = 2 * time.Second
+	// unknownAgeWait is how long a rebooted member answers NOT_READY, which callers
+	// retry, before LEASE_EXPIRED. It covers an election and a cold start of cluster time.
+	unknownAgeWait = 8 * time.Second
 	// minCounterGap exceeds the batches of one process lifetime.
 	minCounterGap = 1 << 36
 )
@@ -142,7 +145,16 @@ func (c *Core) markVerified() {
 // time to object. Peers alone may not have heard the last counter.
 func (c *Core) isReady() bool {
 	metadata, renewal := c.disk.metadata, &c.renewal
-	return (renewal.renewed && !renewal.resumed || c.uptime >= witnessWait) && metadata.Admitted && metadata.FenceReason == ""
+	switch {
+	case !metadata.Admitted || metadata.FenceReason != "":
+		return false
+	case !renewal.renewed:
+		return c.uptime >= unknownAgeWait
+	case renewal.resumed:
+		return c.uptime >= witnessWait
+	default:
+		return true
+	}
 }
 
 // DiskCounter returns the counter to announce, unsigned. The pointer changes with the value.

@@ -58,20 +58,38 @@ func (h *history) getEpoch(number uint64) *epochHistory {
 	return h.epochs[number]
 }
 
+func (d disk) holdsCommand(command appliedCommand) bool {
+	matches := func(entry *peerv1.Entry) bool {
+		return entry.Index == command.Index && bytes.HasSuffix(entry.Data, binary.BigEndian.AppendUint64(nil, command.Attempt))
+	}
+	return d.log.GetMetadata().GetSnapshotIndex() >= command.Index ||
+		slices.ContainsFunc(d.log.GetEntries(), matches) || slices.ContainsFunc(d.log.GetOverlay(), matches)
+}
+
+// hasFullMembership reports whether every machine is a voter, so that a majority is one of all machines.
+func (w *world) hasFullMembership() bool {
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.degraded || m.held || w.isRemovable(m) })
+}
+
+func (w *world) checkDurableMajority(command appliedCommand) {
+	holderCount := 0
+	for _, m := range w.machines {
+		if m.disk.holdsCommand(command) {
+			holderCount++
+		}
+	}
+	if w.hasFullMembership() && holderCount <= len(w.machines)/2 {
+		w.reportViolation("P1 durable majority", "%+v was acknowledged with holder_count=%d", command, holderCount)
+	}
+}
+
 // expectAdoption records the acknowledged writes that a survivor's disk holds.
 func (h *history) expectAdoption(survivors []*machine, epochNumber uint64) {
 	next := h.getEpoch(epochNumber)
 	next.adopted = nil
 	for _, acknowledged := range h.getEpoch(epochNumber - 1).acknowledgements {
 		command := acknowledged.command
-		holdsCommand := func(entry *peerv1.Entry) bool {
-			return entry.Index == command.Index && bytes.HasSuffix(entry.Data, binary.BigEndian.AppendUint64(nil, command.Attempt))
-		}
-		if slices.ContainsFunc(survivors, func(m *machine) bool {
-			log := m.disk.log
-			return log.GetMetadata().GetSnapshotIndex() >= command.Index ||
-				slices.ContainsFunc(log.GetEntries(), holdsCommand) || slices.ContainsFunc(log.GetOverlay(), holdsCommand)
-		}) {
+		if slices.ContainsFunc(survivors, func(m *machine) bool { return m.disk.holdsCommand(command) }) {
 			next.adopted = append(next.adopted, command)
 		}
 	}
@@ -127,6 +145,9 @@ func (w *world) checkResponse(submitted *attempt, response core.Response) {
 	switch {
 	case response.Err != nil:
 		w.counts[apierror.CodeOf(response.Err).Error()]++
+		if !isRefusal(&response) && w.quorumLostAt >= 0 && w.quorumLostAt < submitted.submittedAt {
+			w.reportViolation("P1 no quorum", "attempt %d arrived without quorum and got %v", submitted.number, response.Err)
+		}
 		if isRefusal(&response) && isApplied && applied.Attempt == submitted.number {
 			w.reportViolation("P1 refused write", "attempt %d was applied and got %v", submitted.number, response.Err)
 		}
@@ -151,6 +172,7 @@ func (w *world) checkResponse(submitted *attempt, response core.Response) {
 	}
 	if isApplied && outcome.Index > epoch.acknowledgedIndex {
 		w.counts["acknowledged write"]++
+		w.checkDurableMajority(applied)
 		epoch.acknowledgedIndex = outcome.Index
 		epoch.acknowledgements = append(epoch.acknowledgements, acknowledgement{applied, w.now})
 	}
@@ -158,14 +180,13 @@ func (w *world) checkResponse(submitted *attempt, response core.Response) {
 
 // updateQuorumState notes when a minority of the full membership is left running.
 func (w *world) updateQuorumState() {
-	runningCount, mayHaveQuorum := 0, false
+	runningCount := 0
 	for _, m := range w.machines {
-		mayHaveQuorum = mayHaveQuorum || m.degraded || m.held || w.isRemovable(m)
 		if m.process != nil {
 			runningCount++
 		}
 	}
-	if mayHaveQuorum || runningCount > len(w.machines)/2 {
+	if !w.hasFullMembership() || runningCount > len(w.machines)/2 {
 		w.quorumLostAt = -1
 	} else if w.quorumLostAt < 0 {
 		w.quorumLostAt = w.now

@@ -244,7 +244,7 @@ func (w *world) recoverSurvivors(target *machine, duration time.Duration) {
 
 func (w *world) degradeOthers(soleVoter *machine) {
 	for _, other := range w.machines {
-		other.degraded = other != soleVoter
+		other.degraded = other.degraded || other != soleVoter
 	}
 }
 

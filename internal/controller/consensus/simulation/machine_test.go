@@ -127,6 +127,9 @@ func (m *machine) start() {
 	w.writeTrace("start %d", m.id)
 	m.process = p
 	p.performTask(p.core.Flush().Tasks[0])
+	if !m.degraded {
+		w.checkMonotonicIndex(p)
+	}
 	p.joining = p.state.servedIndex == 0
 	p.flush()
 	p.tick()

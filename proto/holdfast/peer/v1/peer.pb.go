@@ -781,8 +781,10 @@ func (x *TimeRequest) GetNonce() uint64 {
 }
 
 type TimeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// For a cold start. Unlike that of a Status, its age is bounded by the round trip.
+	WallMs        int64 `protobuf:"varint,2,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (*TimeReply) Descriptor() ([]byte, []int) {
 func (x *TimeReply) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *TimeReply) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
 	}
 	return 0
 }
@@ -1006,9 +1015,10 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12\x1a\n" +
 	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"#\n" +
 	"\vTimeRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"!\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\":\n" +
 	"\tTimeReply\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"c\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
+	"\awall_ms\x18\x02 \x01(\x03R\x06wallMs\"c\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1f\n" +
 	"\vafter_index\x18\x02 \x01(\x04R\n" +
