@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -178,7 +179,17 @@ func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int) ([]byte, 
 	return (*c.queue)[len(queue):], nil
 }
 
+// growStack makes a new goroutine's stack grow once while it is shallow.
+// Otherwise it is copied several times inside each TLS write.
+//
+//go:noinline
+func growStack() {
+	var padding [5 << 10]byte
+	runtime.KeepAlive(&padding)
+}
+
 func (c *Conn) flushQueue() {
+	growStack()
 	for {
 		c.mutex.Lock()
 		batch, draining := c.queue, c.draining

@@ -86,8 +86,8 @@ func (p *Pool) Call(request Call) {
 // advanceAndUnlock makes the next attempt, waits or fails.
 func (c *call) advanceAndUnlock(now clock.Instant) {
 	target := c.selectTarget(now)
-	awaitsAnswer := slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.pending && c.mayAnswer(a.target) && !a.target.isSuspect(now) })
-	hopeless := c.failure != nil && !awaitsAnswer && (target == nil || target.isSuspect(now))
+	awaitsAnswer := slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.pending && c.mayAnswer(a.target) && c.isWorthWaiting(now, a.target) })
+	hopeless := c.failure != nil && !awaitsAnswer && (target == nil || !c.isWorthWaiting(now, target))
 	switch {
 	case now >= c.deadline || hopeless || c.pool.ctx.Err() != nil:
 		c.failAndUnlock()
@@ -97,6 +97,13 @@ func (c *call) advanceAndUnlock(now clock.Instant) {
 	default:
 		c.attemptAndUnlock(now, target)
 	}
+}
+
+// isWorthWaiting reports whether a call that has an error should still wait for
+// candidate. A suspect one may be merely slow, and the only one with a lease.
+func (c *call) isWorthWaiting(now clock.Instant, candidate *session) bool {
+	return !candidate.isSuspect(now) ||
+		candidate.isResponsive(now) && c.isCapable(candidate) && apierror.Code(c.failure.GetCode()) == apierror.LeaseExpired
 }
 
 func (c *call) attemptAndUnlock(now clock.Instant, target *session) {
@@ -141,8 +148,8 @@ func (c *call) selectTarget(now clock.Instant) *session {
 			continue
 		}
 		if best == nil || cmp.Or(
-			preferTrue(!candidate.isSuspect(now), !best.isSuspect(now)),
 			preferTrue(c.isCapable(candidate), c.isCapable(best)),
+			preferTrue(!candidate.isSuspect(now), !best.isSuspect(now)),
 			preferTrue(!c.isRegionOverdue(candidate), !c.isRegionOverdue(best)),
 			compareSessions(now, region, candidate, best),
 		) < 0 {

@@ -102,7 +102,7 @@ func (t *Ingress) AcceptRoute(now clock.Instant, clusterTime time.Time, sequence
 		trustOffer(now, path)
 	}
 	t.finishDial(circuit, accepted.epoch)
-	circuit.state, circuit.dial.openedAt = stateOpening, now
+	circuit.state, circuit.dial.openedAt, circuit.activeAt = stateOpening, now, now
 	circuit.access, circuit.egressIncarnation = readAccess(content), ids.Incarnation(content.EgressIncarnation)
 	circuit.owner, circuit.epoch = t.findOwner(controller), accepted.epoch
 	circuit.owner.circuitCount++

@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/route"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -64,6 +65,8 @@ type ingressCircuit struct {
 	// acknowledged says that the egress confirmed version.
 	acknowledged         bool
 	announcedAt, retryAt clock.Instant
+	// activeAt is when the circuit last carried a segment.
+	activeAt clock.Instant
 	// repair is nil while the circuit has a working path and a backup.
 	repair *repairState
 }
@@ -81,6 +84,9 @@ type Ingress struct {
 	circuits     map[uint64]*ingressCircuit
 	// urgent holds the circuits that wait for an acknowledgment or a path.
 	urgent map[uint64]*ingressCircuit
+	// deferred holds the idle circuits on broken paths, which are repaired from deferredAt on.
+	deferred   map[uint64]*ingressCircuit
+	deferredAt clock.Instant
 	// unprotected holds the circuits that may lack a backup path.
 	unprotected map[uint64]*ingressCircuit
 	// sessionLimits holds the circuits that end with their device's session.
@@ -97,7 +103,7 @@ type Ingress struct {
 	// owners is sorted by ID.
 	owners []*owner
 
-	wakeAt, backupAt, checkAt clock.Instant
+	wakeAt, backupAt, sweepAt, checkAt clock.Instant
 }
 
 // NewIngress returns an empty table. observer may be nil.
@@ -109,6 +115,7 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 		self: self, incarnation: incarnation, output: output, observer: observer,
 		circuits:      map[uint64]*ingressCircuit{},
 		urgent:        map[uint64]*ingressCircuit{},
+		deferred:      map[uint64]*ingressCircuit{},
 		unprotected:   map[uint64]*ingressCircuit{},
 		sessionLimits: map[uint64]clock.Instant{},
 		paths:         map[route.Path]*pathState{},
@@ -120,20 +127,27 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 // the responsive controllers, most preferred first.
 func (t *Ingress) Tick(now clock.Instant, controllers []ControllerState) {
 	t.superviseOwners(now, controllers)
+	t.repairDeferred(now)
 	if now >= t.backupAt {
-		t.backupAt = now.Add(backupInterval)
-		t.watchBackups(now)
 		t.requestBackups(now)
+	}
+	if now >= t.sweepAt {
+		t.sweepAt = now.Add(backupInterval)
+		t.watchBackups(now)
 		t.expireSessions(now)
 	}
 	if t.checkAt == 0 {
-		// The incarnation is random, so routers that start together do not check together.
-		t.checkAt = now.Add(time.Duration(uint64(t.incarnation) % uint64(checkInterval)))
+		t.checkAt = now.Add(t.drawJitter(checkInterval))
 	}
 	if now >= t.checkAt {
 		t.checkAt = now.Add(checkInterval)
 		t.checkEgresses(now)
 	}
+}
+
+// drawJitter returns a delay below limit that differs between routers.
+func (t *Ingress) drawJitter(limit time.Duration) time.Duration {
+	return time.Duration(wire.HashCircuit(uint64(t.incarnation), t.lastSequence) % uint64(limit))
 }
 
 // SendSegment forwards a segment from the device.
@@ -144,7 +158,13 @@ func (t *Ingress) SendSegment(now clock.Instant, device *Device, channel uint64,
 	case circuit.state == stateDialing:
 		circuit.dial.droppedSegment = true
 	default:
-		t.sendFrame(now, circuit.path, t.newFrame(circuit, KindData, segment))
+		circuit.activeAt = now
+		if circuit.path.broken && t.deferred[circuit.sequence] != nil {
+			t.repairCircuit(now, circuit)
+		}
+		if circuit.state != stateClosed {
+			t.sendFrame(now, circuit.path, t.newFrame(circuit, KindData, segment))
+		}
 	}
 }
 
@@ -200,6 +220,7 @@ func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit,
 			t.repairCircuit(now, circuit)
 		}
 		if frame.Kind == KindReturnData {
+			circuit.activeAt = now
 			circuit.device.Endpoint.SendSegment(circuit.channel, frame.Payload)
 		}
 	case KindReturnClose:
@@ -283,6 +304,7 @@ func (t *Ingress) removeCircuit(circuit *ingressCircuit) {
 	delete(circuit.device.dialed, circuit.channel)
 	delete(t.circuits, circuit.sequence)
 	delete(t.urgent, circuit.sequence)
+	delete(t.deferred, circuit.sequence)
 	delete(t.unprotected, circuit.sequence)
 	delete(t.sessionLimits, circuit.sequence)
 }

@@ -17,6 +17,14 @@ const (
 	outageTimeout = 30 * time.Second
 	// minHedgeDelay is added to the expected time of an acknowledgment.
 	minHedgeDelay = 40 * time.Millisecond
+	// A circuit with no segment for idleTime is repaired within maxDeferral, or
+	// with its next segment. Most circuits are idle, and repairing them all at
+	// once would delay the others at a busy egress. The deferral leaves time to
+	// have a new backup within 2 s.
+	idleTime    = 3 * time.Second
+	maxDeferral = time.Second
+	// deferredBatchSize bounds the work of one Tick.
+	deferredBatchSize = 8192
 	// wakeGranularity lets nearby deadlines share one Wake.
 	wakeGranularity = 5 * time.Millisecond
 )
@@ -41,16 +49,43 @@ func (t *Ingress) Wake(now clock.Instant) {
 	t.superviseProbes(now)
 	if t.pathsChanged {
 		t.pathsChanged = false
-		for sequence, circuit := range t.circuits {
-			if circuit.state != stateDialing && (circuit.path.broken || needsBackup(circuit)) {
-				t.urgent[sequence] = circuit
-			}
-		}
+		t.classifyCircuits(now)
 	}
 	for _, circuit := range iterateSorted(t.urgent) {
 		t.repairCircuit(now, circuit)
 	}
 	t.flushReroutes(now)
+}
+
+// classifyCircuits finds the circuits that newly broken paths affect.
+func (t *Ingress) classifyCircuits(now clock.Instant) {
+	if len(t.deferred) == 0 {
+		t.deferredAt = now.Add(t.drawJitter(maxDeferral))
+	}
+	for sequence, circuit := range t.circuits {
+		switch {
+		case circuit.state == stateDialing || t.urgent[sequence] != nil:
+		case !circuit.path.broken:
+			t.noteMissingBackup(now, circuit)
+		case now.Sub(circuit.activeAt) >= idleTime:
+			t.deferred[sequence] = circuit
+		default:
+			t.urgent[sequence] = circuit
+		}
+	}
+}
+
+func (t *Ingress) repairDeferred(now clock.Instant) {
+	if len(t.deferred) == 0 || now < t.deferredAt {
+		return
+	}
+	remaining := deferredBatchSize
+	for _, circuit := range iterateSorted(t.deferred) {
+		t.repairCircuit(now, circuit)
+		if remaining--; remaining == 0 {
+			return
+		}
+	}
 }
 
 func (t *Ingress) scheduleWake(deadline clock.Instant) {
@@ -63,6 +98,13 @@ func (t *Ingress) scheduleWake(deadline clock.Instant) {
 // repairCircuit takes the next step toward an acknowledged, working path. It is
 // level-triggered, so it may be called at any time after the dial.
 func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
+	if t.deferred[circuit.sequence] != nil {
+		delete(t.deferred, circuit.sequence)
+		if !circuit.path.broken {
+			// The path has recovered, but the host's segments may have been lost.
+			t.switchPath(now, circuit, circuit.path)
+		}
+	}
 	if circuit.state == stateOpening {
 		t.repairOpening(now, circuit)
 	} else {
@@ -78,9 +120,7 @@ func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
 		t.scheduleWake(max(circuit.retryAt, now.Add(wakeGranularity)))
 	default:
 		delete(t.urgent, circuit.sequence)
-		if needsBackup(circuit) {
-			t.unprotected[circuit.sequence] = circuit
-		}
+		t.noteMissingBackup(now, circuit)
 	}
 }
 

@@ -47,7 +47,25 @@ func (t *Ingress) queueReroute(now clock.Instant, circuit *ingressCircuit, keepP
 	t.scheduleWake(now)
 }
 
+func (t *Ingress) noteMissingBackup(now clock.Instant, circuit *ingressCircuit) {
+	if !needsBackup(circuit) {
+		return
+	}
+	if len(t.unprotected) == 0 {
+		// The jitter keeps the routers that saw one failure from asking together.
+		t.backupAt = now.Add(t.drawJitter(backupInterval))
+	}
+	t.unprotected[circuit.sequence] = circuit
+	t.scheduleBackups(now)
+}
+
+// scheduleBackups follows any change that may make a backup request due.
+func (t *Ingress) scheduleBackups(now clock.Instant) {
+	t.backupAt = min(t.backupAt, now.Add(backupInterval))
+}
+
 func (t *Ingress) requestBackups(now clock.Instant) {
+	t.backupAt = now.Add(backupRetryInterval)
 	for sequence, circuit := range iterateSorted(t.unprotected) {
 		if !needsBackup(circuit) {
 			delete(t.unprotected, sequence)
@@ -65,7 +83,11 @@ func (t *Ingress) requestBackups(now clock.Instant) {
 		if repair.topologyVersion != topologyVersion {
 			interval = rerouteInterval
 		}
-		if repair.request == nil && (repair.requestedAt == 0 || now.Sub(repair.requestedAt) >= interval) {
+		switch dueAt := repair.requestedAt.Add(interval); {
+		case repair.request != nil:
+		case repair.requestedAt != 0 && now < dueAt:
+			t.backupAt = min(t.backupAt, max(dueAt, now.Add(backupInterval)))
+		default:
 			repair.topologyVersion = topologyVersion
 			t.queueReroute(now, circuit, true)
 		}
@@ -98,6 +120,7 @@ func (t *Ingress) flushReroutes(now clock.Instant) {
 
 func (t *Ingress) handleRerouteReply(now clock.Instant, sender *owner, batch []*rerouteRequest, reply *wirev1.RerouteReply) {
 	t.HandleRevoke(now, sender.id, reply.GetRevoke())
+	t.scheduleBackups(now)
 	answered := len(reply.GetSealedTickets()) == len(batch)
 	for index, request := range batch {
 		circuit := request.circuit
