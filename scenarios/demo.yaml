@@ -29,12 +29,12 @@ population:
 traffic:
   service_skew: 1.1
   connects:
-    - {kind: warm, group: stations, rate: 90, lifetimes: [{share: 1, mean: 10s}], initial_circuits: 900}
-    - {kind: cold, group: handhelds, rate: 6, lifetimes: [{share: 1, mean: 1s}]}
+    - {kind: warm, group: stations, rate: 50, lifetimes: [{share: 1, mean: 20s}], initial_circuits: 1000}
+    - {kind: cold, group: handhelds, rate: 4, lifetimes: [{share: 1, mean: 1s}]}
     - {kind: forbidden, group: stations, rate: 2}
-  probes: {count: 100, group: stations, period: 500ms}
-  readers: {count: 4, period: 500ms}
-  admin: {write_rate: 10, read_rate: 20, linearizable_read_rate: 10}
+  probes: {count: 60, group: stations, period: 1s}
+  readers: {count: 2}
+  admin: {write_rate: 4, read_rate: 4, linearizable_read_rate: 2}
 
 faults:
   - at: 6s

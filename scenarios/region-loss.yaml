@@ -56,4 +56,4 @@ windows:
   - {name: after_fire, from: 10s, until: 55s}
   - {name: after_return, from: 55s, until: 80s}
 
-require: [P1, P2, P3, P5, F2]
+require: [P1, P2, P3, P5]

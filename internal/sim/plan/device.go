@@ -89,7 +89,8 @@ func (p *Plan) ListRouters(device *Device) (routers []NodeID) {
 	site := &p.Nodes[device.Site]
 	first := int(device.Identity) % len(site.Routers)
 	routers = slices.Concat(site.Routers[first:], site.Routers[:first])
-	if p.Scenario.Topology.RemoteFallback && len(p.regionSites) > 1 {
+	// A canary stays in its router's region, because controllers prefer a near terminator.
+	if p.Scenario.Topology.RemoteFallback && device.Kind != Canary && len(p.regionSites) > 1 {
 		routers = append(routers, pickRouter(site.Region+1))
 	}
 	return routers
