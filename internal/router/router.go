@@ -17,12 +17,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router/control"
+	"github.com/wirrin-logistics/holdfast/internal/router/driver"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
 	"github.com/wirrin-logistics/holdfast/internal/router/hosting"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
 	"github.com/wirrin-logistics/holdfast/internal/router/route"
-	"github.com/wirrin-logistics/holdfast/internal/router/switchboard"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -64,13 +64,13 @@ type Router struct {
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
 
-	keychain *keychain
-	memory   *control.Memory
-	pool     *control.Pool
-	links    *link.Manager
-	circuits *switchboard.Switchboard
-	devices  *edge.Server
-	host     *hosting.Host
+	credentials *credentialStore
+	state       *control.StateStore
+	pool        *control.Pool
+	links       *link.Manager
+	circuits    *driver.Driver
+	devices     *edge.Server
+	host        *hosting.Host
 }
 
 // Start listens and connects in the background. It needs no controller to be up.
@@ -81,7 +81,7 @@ func Start(options Options) (*Router, error) {
 	}
 	network := cmp.Or[wire.Network](options.Network, wire.TCP{})
 	logger := cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID)
-	memory, err := control.LoadMemory(options.DataDirectory, credentials)
+	state, err := control.LoadStateStore(options.DataDirectory, credentials)
 	if err != nil {
 		return nil, err
 	}
@@ -91,24 +91,24 @@ func Start(options Options) (*Router, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	incarnation := ids.Incarnation(rand.Uint64() | 1)
-	r := &Router{address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), listener: listener, stop: stop, memory: memory}
-	r.keychain = newKeychain(credentials, options.CredentialsFile, logger)
+	r := &Router{address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), listener: listener, stop: stop, state: state}
+	r.credentials = newCredentialStore(credentials, options.CredentialsFile, logger)
 	r.pool = control.NewPool(ctx, control.Options{
 		Incarnation: incarnation, Address: r.address, Network: network, Clock: cmp.Or[clock.Clock](options.Clock, clock.System{}),
-		Credentials: r.keychain.Credentials, Memory: memory, Handler: handler{r}, Logger: logger,
+		Credentials: r.credentials.Credentials, State: state, Handler: handler{r}, Logger: logger,
 	})
 	r.links = link.NewManager(ctx, link.Options{
 		Self: ids.Router(credentials.ID), Incarnation: incarnation, Network: network,
-		Credentials: r.keychain.Credentials, Handler: handler{r}, Logger: logger,
+		Credentials: r.credentials.Credentials, Handler: handler{r}, Logger: logger,
 	})
-	r.circuits = switchboard.New(ctx, switchboard.Options{
-		Credentials: credentials, Incarnation: incarnation, Links: r.links, Pool: r.pool, Memory: memory, Observer: options.Observer,
+	r.circuits = driver.New(ctx, driver.Options{
+		Credentials: credentials, Incarnation: incarnation, Links: r.links, Pool: r.pool, State: state, Observer: options.Observer,
 	})
 	r.devices = edge.NewServer(r.pool, r.circuits)
 	r.host = hosting.NewHost(ctx, r.circuits, network, logger)
 	r.pool.Start()
-	r.workers.Go(func() { memory.SaveChanges(ctx, logger) })
-	r.workers.Go(func() { wire.ServeTLS(listener, r.keychain.ServerTLS(), r.serveConnection) })
+	r.workers.Go(func() { state.SaveChanges(ctx, logger) })
+	r.workers.Go(func() { wire.ServeTLS(listener, r.credentials.ServerTLS(), r.serveConnection) })
 	r.workers.Go(func() { r.runTicks(ctx) })
 	return r, nil
 }
@@ -135,7 +135,7 @@ func (r *Router) runTicks(ctx context.Context) {
 		r.pool.Tick(now)
 		r.circuits.Tick()
 		r.devices.Tick(now)
-		r.keychain.RenewIfDue(now, r.pool, r.memory.Config())
+		r.credentials.RenewIfDue(now, r.pool, r.state.Config())
 	}
 }
 
@@ -188,7 +188,7 @@ func (h handler) HandleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 		h.links.LearnAddresses(config)
 		return
 	}
-	h.keychain.TrustRoots(config.Roots)
+	h.credentials.TrustRoots(config.Roots)
 	h.links.Configure(config)
 	h.host.Configure(config)
 	h.devices.SetDraining(config.Draining)

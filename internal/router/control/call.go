@@ -141,7 +141,7 @@ func (c *call) mayAnswer(candidate *session) bool {
 
 func (c *call) selectTarget(now clock.Instant) *session {
 	var best *session
-	region := c.pool.options.Memory.Config().GetRegion()
+	region := c.pool.options.State.Config().GetRegion()
 	for _, candidate := range c.pool.sessions {
 		if !candidate.isResponsive(now) || !c.mayAnswer(candidate) ||
 			slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.target == candidate }) {

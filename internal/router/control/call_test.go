@@ -42,11 +42,11 @@ func (f fakeController) serve(conn *wire.Conn) {
 
 // newTestPool prefers the controllers in the given order, and numbers them from 1.
 func newTestPool(t *testing.T, controllers []fakeController) *Pool {
-	memory, err := LoadMemory("", &pki.Credentials{})
+	state, err := LoadStateStore("", &pki.Credentials{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool := NewPool(t.Context(), Options{Clock: clock.System{}, Memory: memory, Logger: slog.New(slog.DiscardHandler)})
+	pool := NewPool(t.Context(), Options{Clock: clock.System{}, State: state, Logger: slog.New(slog.DiscardHandler)})
 	for index, controller := range controllers {
 		left, right := net.Pipe()
 		added := &session{

@@ -19,7 +19,7 @@ import (
 
 // Start connects to the known controllers.
 func (p *Pool) Start() {
-	if config := p.options.Memory.Config(); config != nil {
+	if config := p.options.State.Config(); config != nil {
 		p.options.Handler.HandleConfig(config, true)
 	}
 	p.updateDialers()
@@ -29,7 +29,7 @@ func (p *Pool) Start() {
 // or the credentials, and disconnects removed members.
 func (p *Pool) updateDialers() {
 	addresses := slices.Clone(p.options.Credentials().Controllers)
-	members := p.options.Memory.Config().GetControllers()
+	members := p.options.State.Config().GetControllers()
 	for _, member := range members {
 		addresses = append(addresses, member.Address)
 	}
@@ -49,7 +49,7 @@ func (p *Pool) updateDialers() {
 		}
 	}
 	for _, current := range p.sessions {
-		if len(members) > 0 && p.options.Memory.FindController(current.id) == nil {
+		if len(members) > 0 && p.options.State.FindController(current.id) == nil {
 			current.conn.Close()
 		}
 	}
@@ -57,7 +57,7 @@ func (p *Pool) updateDialers() {
 
 // isRedundant reports whether every member is connected already.
 func (p *Pool) isRedundant() bool {
-	members := p.options.Memory.Config().GetControllers()
+	members := p.options.State.Config().GetControllers()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(members) > 0 && len(p.sessions) >= len(members)
@@ -142,9 +142,9 @@ func (p *Pool) runSession(ctx context.Context, address string) (answered bool, e
 func hasClusterEpoch(status *wirev1.Status) bool { return status.Ready || status.ClusterEpoch != nil }
 
 func (p *Pool) addSession(conn *wire.Conn, identity pki.Peer) (*session, error) {
-	id, memory := ids.Controller(identity.ID), p.options.Memory
-	if memory.Config() != nil && !bytes.Equal(memory.FindController(id).GetIssuerKey(), identity.IssuerKey) {
-		return nil, fmt.Errorf("controller %q is not a member at log index %d", identity.Name, memory.Config().Index)
+	id, state := ids.Controller(identity.ID), p.options.State
+	if state.Config() != nil && !bytes.Equal(state.FindController(id).GetIssuerKey(), identity.IssuerKey) {
+		return nil, fmt.Errorf("controller %q is not a member at log index %d", identity.Name, state.Config().Index)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -156,7 +156,7 @@ func (p *Pool) addSession(conn *wire.Conn, identity pki.Peer) (*session, error) 
 	p.sessions = append(p.sessions, added)
 	p.sendLocked(added, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
 		Incarnation: uint64(p.options.Incarnation), Address: p.options.Address,
-		ClusterEpoch: memory.ClusterEpoch(), DiskCounter: memory.FindDiskCounter(id),
+		ClusterEpoch: state.ClusterEpoch(), DiskCounter: state.FindDiskCounter(id),
 	}}}, pendingRequest{})
 	return added, nil
 }
@@ -177,7 +177,7 @@ func (p *Pool) handleStatus(source *session, status *wirev1.Status, helloAt cloc
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if hasClusterEpoch(status) {
-		advanced, err := p.options.Memory.AcceptClusterEpoch(status.ClusterEpoch)
+		advanced, err := p.options.State.AcceptClusterEpoch(status.ClusterEpoch)
 		if err != nil {
 			return err
 		}
@@ -189,7 +189,7 @@ func (p *Pool) handleStatus(source *session, status *wirev1.Status, helloAt cloc
 			}
 		}
 	}
-	p.options.Memory.RecordDiskCounter(source.id, status.DiskCounter)
+	p.options.State.RecordDiskCounter(source.id, status.DiskCounter)
 	if source.minLatency == 0 {
 		source.recordLatency(clock.ReadProcessClock().Sub(helloAt))
 		p.options.Logger.Info("connected to controller", "controller_id", source.id, "log_index", status.Index)
@@ -204,7 +204,7 @@ func (p *Pool) handleStatus(source *session, status *wirev1.Status, helloAt cloc
 func (p *Pool) handleConfig(config *wirev1.RouterConfig) {
 	p.configMutex.Lock()
 	defer p.configMutex.Unlock()
-	isCurrent := p.options.Memory.AcceptConfig(config)
+	isCurrent := p.options.State.AcceptConfig(config)
 	p.options.Handler.HandleConfig(config, isCurrent)
 	if isCurrent {
 		p.updateDialers()

@@ -38,7 +38,7 @@ type Options struct {
 	Clock   clock.Clock
 	// Credentials returns the current credentials.
 	Credentials func() *pki.Credentials
-	Memory      *Memory
+	State       *StateStore
 	Handler     Handler
 	Logger      *slog.Logger
 }
@@ -147,7 +147,7 @@ func (p *Pool) Tick(now clock.Instant) {
 func (p *Pool) ListControllers(now clock.Instant, states []ownership.ControllerState) []ownership.ControllerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	region := p.options.Memory.Config().GetRegion()
+	region := p.options.State.Config().GetRegion()
 	slices.SortFunc(p.sessions, func(a, b *session) int { return compareSessions(now, region, a, b) })
 	for _, current := range p.sessions {
 		if current.isResponsive(now) {

@@ -10,7 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router/control"
-	"github.com/wirrin-logistics/holdfast/internal/router/switchboard"
+	"github.com/wirrin-logistics/holdfast/internal/router/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -26,7 +26,7 @@ var limits = wire.Limits{MaxFrameSize: wire.MaxSegmentSize + 4096, MaxQueueSize:
 // Server owns the device connections. It is safe for concurrent use.
 type Server struct {
 	pool     *control.Pool
-	circuits *switchboard.Switchboard
+	circuits *driver.Driver
 
 	// mutex precedes the lock of the pool.
 	mutex            sync.Mutex
@@ -39,7 +39,7 @@ type Server struct {
 }
 
 // NewServer returns a Server with no connections.
-func NewServer(pool *control.Pool, circuits *switchboard.Switchboard) *Server {
+func NewServer(pool *control.Pool, circuits *driver.Driver) *Server {
 	return &Server{pool: pool, circuits: circuits, sessions: map[*session]struct{}{}, connectionCounts: map[uint32]int{}}
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/driver"
 	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
-	"github.com/wirrin-logistics/holdfast/internal/router/switchboard"
 	"github.com/wirrin-logistics/holdfast/internal/stream"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -38,11 +38,11 @@ type event struct {
 // Host is an in-process device. It is safe for concurrent use.
 type Host struct {
 	ctx      context.Context
-	circuits *switchboard.Switchboard
+	circuits *driver.Driver
 	network  wire.Network
 	logger   *slog.Logger
 	device   ownership.Device
-	events   *switchboard.Queue[event]
+	events   *driver.Queue[event]
 	// attachments is used only by the goroutine of events.
 	attachments map[uint64]*stream.Attachment
 
@@ -52,13 +52,13 @@ type Host struct {
 }
 
 // NewHost returns a Host with no terminators. Its streams abort when ctx ends.
-func NewHost(ctx context.Context, circuits *switchboard.Switchboard, network wire.Network, logger *slog.Logger) *Host {
+func NewHost(ctx context.Context, circuits *driver.Driver, network wire.Network, logger *slog.Logger) *Host {
 	host := &Host{
 		ctx: ctx, circuits: circuits, network: network, logger: logger,
 		attachments: map[uint64]*stream.Attachment{}, terminators: map[ids.Binding]*terminator{},
 	}
 	host.device.Endpoint = host
-	host.events = switchboard.NewQueue(host.handleEvent)
+	host.events = driver.NewQueue(host.handleEvent)
 	return host
 }
 

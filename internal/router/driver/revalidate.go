@@ -1,4 +1,4 @@
-package switchboard
+package driver
 
 import (
 	"cmp"
@@ -21,30 +21,30 @@ const (
 
 // revalidateIfDue has the controller with the greatest index check the
 // decisions that this egress relies on. The caller holds egressMutex.
-func (b *Switchboard) revalidateIfDue(now clock.Instant) {
-	if b.revalidateAt == 0 {
-		b.revalidateAt = now.Add(rand.N(revalidateInterval))
+func (d *Driver) revalidateIfDue(now clock.Instant) {
+	if d.revalidateAt == 0 {
+		d.revalidateAt = now.Add(rand.N(revalidateInterval))
 	}
-	if now < b.revalidateAt {
+	if now < d.revalidateAt {
 		return
 	}
-	controllers := b.options.Pool.ListControllers(now, nil)
+	controllers := d.options.Pool.ListControllers(now, nil)
 	if len(controllers) == 0 {
 		return
 	}
 	freshest := slices.MaxFunc(controllers, func(a, b ownership.ControllerState) int { return cmp.Compare(a.Index, b.Index) })
-	b.revalidateAt = now.Add(revalidateInterval)
-	for batch := range slices.Chunk(b.egress.ListAccesses(), revalidateBatchSize) {
+	d.revalidateAt = now.Add(revalidateInterval)
+	for batch := range slices.Chunk(d.egress.ListAccesses(), revalidateBatchSize) {
 		request := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: &wirev1.RevalidateRequest{Accesses: batch}}}
-		b.options.Pool.Send(freshest.ID, request, func(reply *wirev1.ControllerMessage) {
-			b.useEgress(func() { b.applyRevalidation(batch, reply.GetRevalidate()) })
+		d.options.Pool.Send(freshest.ID, request, func(reply *wirev1.ControllerMessage) {
+			d.useEgress(func() { d.applyRevalidation(batch, reply.GetRevalidate()) })
 		})
 	}
 }
 
-func (b *Switchboard) applyRevalidation(batch []*wirev1.Access, reply *wirev1.RevalidateReply) {
+func (d *Driver) applyRevalidation(batch []*wirev1.Access, reply *wirev1.RevalidateReply) {
 	if reply == nil {
-		b.revalidateAt = min(b.revalidateAt, clock.ReadProcessClock().Add(revalidateRetry))
+		d.revalidateAt = min(d.revalidateAt, clock.ReadProcessClock().Add(revalidateRetry))
 		return
 	}
 	var denied []*wirev1.Access
@@ -54,6 +54,6 @@ func (b *Switchboard) applyRevalidation(batch []*wirev1.Access, reply *wirev1.Re
 		}
 	}
 	if len(denied) > 0 {
-		b.egress.RevokeAccesses(denied, reply.Index)
+		d.egress.RevokeAccesses(denied, reply.Index)
 	}
 }

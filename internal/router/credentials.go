@@ -21,8 +21,8 @@ import (
 
 const renewalCheckInterval = 10 * time.Second
 
-// keychain holds the router's current credentials and renews them.
-type keychain struct {
+// credentialStore holds the router's current credentials and renews them.
+type credentialStore struct {
 	path         string
 	logger       *slog.Logger
 	credentials  atomic.Pointer[pki.Credentials]
@@ -33,62 +33,62 @@ type keychain struct {
 	updateMutex, saveMutex sync.Mutex
 }
 
-func newKeychain(credentials *pki.Credentials, path string, logger *slog.Logger) *keychain {
-	k := &keychain{path: path, logger: logger}
-	k.publish(credentials)
-	return k
+func newCredentialStore(credentials *pki.Credentials, path string, logger *slog.Logger) *credentialStore {
+	c := &credentialStore{path: path, logger: logger}
+	c.publish(credentials)
+	return c
 }
 
 // Credentials returns the current credentials.
-func (k *keychain) Credentials() *pki.Credentials { return k.credentials.Load() }
+func (c *credentialStore) Credentials() *pki.Credentials { return c.credentials.Load() }
 
 // ServerTLS returns a configuration that follows changes of the credentials.
-func (k *keychain) ServerTLS() *tls.Config {
+func (c *credentialStore) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return k.serverConfig.Load(), nil },
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.serverConfig.Load(), nil },
 	}
 }
 
-func (k *keychain) publish(credentials *pki.Credentials) {
-	k.credentials.Store(credentials)
-	k.serverConfig.Store(credentials.ServerTLS(wire.ProtocolEdge, wire.ProtocolLink))
+func (c *credentialStore) publish(credentials *pki.Credentials) {
+	c.credentials.Store(credentials)
+	c.serverConfig.Store(credentials.ServerTLS(wire.ProtocolEdge, wire.ProtocolLink))
 }
 
 // replace publishes credentials and saves them in the background.
-func (k *keychain) replace(credentials *pki.Credentials) {
-	k.publish(credentials)
-	if k.path == "" {
+func (c *credentialStore) replace(credentials *pki.Credentials) {
+	c.publish(credentials)
+	if c.path == "" {
 		return
 	}
 	go func() {
-		k.saveMutex.Lock()
-		defer k.saveMutex.Unlock()
-		if err := k.Credentials().Save(k.path); err != nil {
-			k.logger.Warn("credentials are not saved", "error", err)
+		c.saveMutex.Lock()
+		defer c.saveMutex.Unlock()
+		if err := c.Credentials().Save(c.path); err != nil {
+			c.logger.Warn("credentials are not saved", "error", err)
 		}
 	}()
 }
 
 // TrustRoots replaces the trusted roots with the committed ones.
-func (k *keychain) TrustRoots(roots [][]byte) {
-	k.updateMutex.Lock()
-	defer k.updateMutex.Unlock()
-	if updated := *k.Credentials(); len(roots) > 0 && !slices.EqualFunc(updated.Roots, roots, bytes.Equal) {
+func (c *credentialStore) TrustRoots(roots [][]byte) {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	if updated := *c.Credentials(); len(roots) > 0 && !slices.EqualFunc(updated.Roots, roots, bytes.Equal) {
 		updated.Roots = roots
-		k.replace(&updated)
+		c.replace(&updated)
 	}
 }
 
 // RenewIfDue asks for a new certificate when the current one nears its expiry
 // or predates a rotation of the CA.
-func (k *keychain) RenewIfDue(now clock.Instant, pool *control.Pool, config *wirev1.RouterConfig) {
-	if now < k.checkAt {
+func (c *credentialStore) RenewIfDue(now clock.Instant, pool *control.Pool, config *wirev1.RouterConfig) {
+	if now < c.checkAt {
 		return
 	}
-	k.checkAt = now.Add(renewalCheckInterval/2 + rand.N(renewalCheckInterval))
+	c.checkAt = now.Add(renewalCheckInterval/2 + rand.N(renewalCheckInterval))
 	clusterTime := pool.ClusterTime()
-	_, notAfter, err := k.Credentials().ReadValidity()
+	_, notAfter, err := c.Credentials().ReadValidity()
 	if err != nil || clusterTime.IsZero() || !pki.IsRenewalDue(notAfter, clusterTime, config.GetRenewBeforeMs()) {
 		return
 	}
@@ -98,22 +98,22 @@ func (k *keychain) RenewIfDue(now clock.Instant, pool *control.Pool, config *wir
 			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}}
 		},
 		Finish: func(_ ids.Controller, reply *wirev1.ControllerMessage) {
-			if err := k.applyRenewal(reply); err != nil {
-				k.logger.Warn("certificate is not renewed", "error", err)
+			if err := c.applyRenewal(reply); err != nil {
+				c.logger.Warn("certificate is not renewed", "error", err)
 			}
 		},
 	})
 }
 
-func (k *keychain) applyRenewal(reply *wirev1.ControllerMessage) error {
+func (c *credentialStore) applyRenewal(reply *wirev1.ControllerMessage) error {
 	if err := apierror.FromProto(reply.GetError()); err != nil {
 		return err
 	}
-	k.updateMutex.Lock()
-	defer k.updateMutex.Unlock()
-	renewed, err := k.Credentials().WithChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	renewed, err := c.Credentials().WithChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
 	if err == nil {
-		k.replace(renewed)
+		c.replace(renewed)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package switchboard
+package driver
 
 import "sync"
 

@@ -1,4 +1,4 @@
-package switchboard
+package driver
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 )
 
 // output performs the tables' I/O. Each method runs under the lock of the table that calls it.
-type output struct{ *Switchboard }
+type output struct{ *Driver }
 
 func (o output) SendFrame(path route.Path, frame ownership.Frame) bool {
 	var buffer [256]byte
@@ -80,7 +80,7 @@ func (o output) VerifyTicket(sealed []byte) (*wirev1.Ticket, error) {
 		return nil, err
 	}
 	id := ids.Controller(content.ControllerId)
-	member := o.options.Memory.FindController(id)
+	member := o.options.State.FindController(id)
 	if member == nil {
 		return nil, fmt.Errorf("controller %d is not a member", id)
 	}
