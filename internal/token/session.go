@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -75,8 +76,14 @@ type Session struct {
 	KeyID KeyID
 }
 
+// sessionClaims holds times as Unix seconds.
 type sessionClaims struct {
-	jwt.RegisteredClaims
+	// Claims stays nil: the parser requires the interface, and does not validate.
+	jwt.Claims `json:"-"`
+	Issuer     string `json:"iss"`
+	Subject    string `json:"sub"`
+	IssuedAt   int64  `json:"iat"`
+	ExpiresAt  int64  `json:"exp"`
 	Version    int    `json:"ver"`
 	IdentityID uint32 `json:"iid"`
 	// Index is a string because it exceeds 2^53 in late cluster epochs.
@@ -96,20 +103,24 @@ var sessionParser = jwt.NewParser(
 // IssueSession returns session as an EdDSA JWT.
 func IssueSession(key SigningKey, session Session) (string, error) {
 	claims := &sessionClaims{
-		RegisteredClaims: jwt.RegisteredClaims{
-			Issuer:    session.ClusterID,
-			Subject:   session.IdentityName,
-			IssuedAt:  jwt.NewNumericDate(session.IssuedAt),
-			ExpiresAt: jwt.NewNumericDate(session.ExpiresAt),
-		},
+		Issuer:     session.ClusterID,
+		Subject:    session.IdentityName,
+		IssuedAt:   session.IssuedAt.Unix(),
+		ExpiresAt:  session.ExpiresAt.Unix(),
 		Version:    sessionVersion,
 		IdentityID: uint32(session.IdentityID),
 		Index:      session.Index,
 	}
-	claims.Confirmation.Key = base64.RawURLEncoding.EncodeToString(session.PublicKey)
-	unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims)
-	unsigned.Header["kid"] = key.ID.String()
-	return unsigned.SignedString(key.Private)
+	encoding := base64.RawURLEncoding
+	claims.Confirmation.Key = encoding.EncodeToString(session.PublicKey)
+	payload, err := json.Marshal(claims)
+	if err != nil {
+		return "", err
+	}
+	// Joining the segments here avoids the library's header map and copies.
+	encoded := encoding.AppendEncode(make([]byte, 0, 512), []byte(`{"alg":"EdDSA","kid":"`+key.ID.String()+`","typ":"JWT"}`))
+	encoded = encoding.AppendEncode(append(encoded, '.'), payload)
+	return string(encoding.AppendEncode(append(encoded, '.'), ed25519.Sign(key.Private, encoded))), nil
 }
 
 // ParseSession decodes a token without verifying it.
@@ -168,7 +179,7 @@ func decodeSession(parsed *jwt.Token, claims *sessionClaims) (Session, error) {
 	if err != nil || len(publicKey) != ed25519.PublicKeySize {
 		return Session{}, errors.New("cnf.kid is not an Ed25519 key")
 	}
-	if claims.IssuedAt == nil || claims.ExpiresAt == nil {
+	if claims.IssuedAt == 0 || claims.ExpiresAt == 0 {
 		return Session{}, errors.New("iat or exp is missing")
 	}
 	return Session{
@@ -177,8 +188,8 @@ func decodeSession(parsed *jwt.Token, claims *sessionClaims) (Session, error) {
 		IdentityName: claims.Subject,
 		PublicKey:    publicKey,
 		Index:        claims.Index,
-		IssuedAt:     claims.IssuedAt.Time,
-		ExpiresAt:    claims.ExpiresAt.Time,
+		IssuedAt:     time.Unix(claims.IssuedAt, 0),
+		ExpiresAt:    time.Unix(claims.ExpiresAt, 0),
 		KeyID:        keyID,
 	}, nil
 }

@@ -186,3 +186,19 @@ func FuzzParseTicket(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkIssueSession(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		must(IssueSession(testSigningKey, testSession))
+	}
+}
+
+func BenchmarkSealAndVerifyTicket(b *testing.B) {
+	key := deriveTestKey(1, 2, testCluster)
+	for b.Loop() {
+		if !key.Verify(key.Seal(testTicket)) {
+			b.Fatal("the ticket is invalid")
+		}
+	}
+}
