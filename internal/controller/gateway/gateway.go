@@ -180,7 +180,7 @@ func (g *Gateway) listIngresses() []*ingress {
 }
 
 // runOnChange calls round after each change of the store, each signal, and at
-// least once a second. A pause of four times the last round's duration, at
+// least once a second. A pause of 16 times the last round's duration, at
 // most maxPause, bounds its share of the processors under a stream of writes.
 func (g *Gateway) runOnChange(wake trigger, maxPause time.Duration, round func()) {
 	const minPause = 10 * time.Millisecond
@@ -188,7 +188,7 @@ func (g *Gateway) runOnChange(wake trigger, maxPause time.Duration, round func()
 		changed, startedAt := g.store.Changed(), time.Now()
 		round()
 		select {
-		case <-time.After(min(minPause+4*time.Since(startedAt), maxPause)):
+		case <-time.After(min(minPause+16*time.Since(startedAt), maxPause)):
 		case <-g.ctx.Done():
 		}
 		select {

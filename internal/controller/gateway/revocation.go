@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxSweepPause leaves most of the 2 s revocation bound for the sweeps themselves.
-	maxSweepPause = 250 * time.Millisecond
+	maxSweepPause = 500 * time.Millisecond
 	// revokeInterval is how often an unreleased revocation is repeated.
 	revokeInterval = time.Second
 )
