@@ -19,7 +19,8 @@ var (
 	ErrNotFound error = apierror.NotFound
 	// ErrInvalidArgument means that the request can never succeed as given.
 	ErrInvalidArgument error = apierror.InvalidArgument
-	// ErrLeaseExpired means that every reachable controller has been without quorum for too long.
+	// ErrLeaseExpired means that every reachable controller has been without
+	// quorum for too long. It alone is first retried, for 2 s.
 	ErrLeaseExpired error = apierror.LeaseExpired
 	// ErrOutcomeUnknown means that a host may have received the early data of a failed DialEarly.
 	ErrOutcomeUnknown error = apierror.OutcomeUnknown

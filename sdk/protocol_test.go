@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,6 +86,20 @@ func TestViewIndexNeverFalls(t *testing.T) {
 		if request := <-requests; index > 0 && (request.MinIndex != 20 || string(request.Digest) != "new") {
 			t.Errorf("request=%v, expected min_index=20 and the cached digest", request)
 		}
+	}
+}
+
+func TestLeaseExpiredIsRetriedBriefly(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	client := startScriptedRouter(t, func(*wirev1.DeviceMessage) *wirev1.EdgeMessage {
+		requestCount.Add(1)
+		return newErrorMessage(apierror.LeaseExpired)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	if _, err := client.Services(ctx); !errors.Is(err, sdk.ErrLeaseExpired) || ctx.Err() != nil || requestCount.Load() < 2 {
+		t.Errorf("error=%v after %d requests, expected ErrLeaseExpired after retries and before the deadline", err, requestCount.Load())
 	}
 }
 

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,15 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
 const (
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
+	// leaseRetryTime covers a rebooted controller, which reports LEASE_EXPIRED
+	// until it has learned the age of its state.
+	leaseRetryTime = 2 * time.Second
 )
 
 // drawDuration returns a uniform duration between the fractions low and high of duration.
@@ -26,6 +31,8 @@ type backoff struct {
 	waited time.Duration
 	// lastError is the last failure other than the end of the context.
 	lastError error
+	// leaseDeadline is when LEASE_EXPIRED becomes final, or 0 before the first.
+	leaseDeadline clock.Instant
 }
 
 // computeDelay returns 0 at first, then a quarter of the time waited so far,
@@ -44,10 +51,19 @@ func (b *backoff) computeDelay(cause error) time.Duration {
 	return delay
 }
 
+func (b *backoff) isFinal(cause error) bool {
+	if !errors.Is(cause, ErrLeaseExpired) {
+		return !isTransient(cause)
+	}
+	now := clock.ReadProcessClock()
+	b.leaseDeadline = cmp.Or(b.leaseDeadline, now.Add(leaseRetryTime))
+	return now >= b.leaseDeadline
+}
+
 // waitToRetry returns nil when the operation that failed with cause should be
 // repeated, and otherwise the error to report.
 func (c *Client) waitToRetry(ctx context.Context, state *backoff, cause error) error {
-	if !isTransient(cause) {
+	if state.isFinal(cause) {
 		return cause
 	}
 	err := ctx.Err()

@@ -108,6 +108,7 @@ func (c *Conn) attachIncoming(circuit Circuit, open *segment) (*Attachment, erro
 	c.current, c.resumeDeadline = attachment, 0
 	if c.established {
 		c.machine.changePath()
+		c.machine.receiver.ackDue = true
 	}
 	c.flush()
 	c.changed.Broadcast()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 	ResumeTimeout = time.Minute
 	// hostResumeTimeout is longer, because the host may notice the loss first.
 	hostResumeTimeout = 2 * ResumeTimeout
+	// A stream that has been idle for minIdleTime resumes within its idle time
+	// or maxResumeDelay, whichever is less, or as soon as it has output.
+	minIdleTime    = 2 * time.Second
+	maxResumeDelay = 10 * time.Second
 	// maxAttachments bounds the circuits of one stream.
 	maxAttachments = 3
 	// stalledProbeCount is the number of unanswered probes at which a client
@@ -58,12 +63,16 @@ func (a *Attachment) HandleSegment(encoded []byte) (moved bool) {
 	if a.detached {
 		return false
 	}
+	now, progress := c.time.Now(), c.machine.countProgress()
 	if err == nil {
-		err = c.machine.receive(c.time.Now(), &incoming)
+		err = c.machine.receive(now, &incoming)
 	}
 	if err != nil {
 		c.reset(err)
 		return false
+	}
+	if !c.established || c.machine.countProgress() != progress {
+		c.lastActive = now
 	}
 	// The peer uses this circuit, and never returns to an older one.
 	for a.older != nil && !incoming.has(flagOpen) {
@@ -73,14 +82,14 @@ func (a *Attachment) HandleSegment(encoded []byte) (moved bool) {
 		if c.established {
 			c.machine.changePath()
 		}
-		c.current, c.established = a, true
+		c.current, c.established, c.resumeDeadline = a, true, 0
 	}
 	c.flush()
 	c.changed.Broadcast()
 	return moved
 }
 
-// HandlePathChange retransmits and acknowledges, because segments may have been lost.
+// HandlePathChange retransmits, because segments may have been lost.
 func (a *Attachment) HandlePathChange() {
 	c := a.conn
 	c.mutex.Lock()
@@ -108,7 +117,8 @@ func (a *Attachment) HandleClose(cause error) {
 	case !errors.Is(cause, apierror.CircuitLost) && !errors.Is(cause, apierror.Rejected):
 		c.reset(cause)
 	case wasCurrent && !c.isHost:
-		c.owner.requestCircuit()
+		c.resumeDeadline = c.scheduleResumption()
+		c.flush()
 	case wasCurrent && c.attachments != nil:
 		c.current = c.attachments
 		c.machine.changePath()
@@ -117,6 +127,19 @@ func (a *Attachment) HandleClose(cause error) {
 		c.resumeDeadline = c.time.Now().Add(hostResumeTimeout)
 		c.flush()
 	}
+}
+
+// scheduleResumption spreads the idle streams of a failed router over time, so
+// that they do not delay active streams and new dials. The delay is uniform, but
+// derived from the stream's ID, which keeps simulations deterministic.
+func (c *Conn) scheduleResumption() clock.Instant {
+	now := c.time.Now()
+	idleTime := now.Sub(c.lastActive)
+	if idleTime < minIdleTime {
+		return now
+	}
+	random := wire.HashCircuit(c.id.Sequence, c.id.Session+uint64(c.generation))
+	return now.Add(time.Duration(random % uint64(min(idleTime, maxResumeDelay))))
 }
 
 // addAttachment makes circuit the newest one, at c.generation.
@@ -177,11 +200,7 @@ func (c *Conn) flush() {
 	}
 	now := c.time.Now()
 	if c.current == nil || !c.established {
-		if hasExpired(c.resumeDeadline, now) {
-			c.reset(fmt.Errorf("%w: the client did not resume within %s", apierror.CircuitLost, hostResumeTimeout))
-			return
-		}
-		c.armTimer(now, c.resumeDeadline)
+		c.awaitCircuit(now)
 		return
 	}
 	if c.machine.isFinished() {
@@ -199,6 +218,19 @@ func (c *Conn) flush() {
 		}
 	}
 	c.armTimer(now, c.machine.deadline())
+}
+
+func (c *Conn) awaitCircuit(now clock.Instant) {
+	switch {
+	case c.resumeDeadline == 0:
+	case !c.isHost && (now >= c.resumeDeadline || c.machine.hasOutput(now)):
+		c.resumeDeadline = 0
+		c.owner.requestCircuit()
+	case now >= c.resumeDeadline:
+		c.reset(fmt.Errorf("%w: the client did not resume within %s", apierror.CircuitLost, hostResumeTimeout))
+	default:
+		c.armTimer(now, c.resumeDeadline)
+	}
 }
 
 func (c *Conn) reportStall() {

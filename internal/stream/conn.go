@@ -59,10 +59,13 @@ type Conn struct {
 	timer Timer
 	// timerDeadline is when timer fires, or 0.
 	timerDeadline clock.Instant
-	// resumeDeadline is nonzero while a host waits for a new circuit.
+	// resumeDeadline is set only without a circuit. It is when a host stops
+	// waiting for one, and when an idle client requests one.
 	resumeDeadline clock.Instant
-	readDeadline   clock.Instant
-	writeDeadline  clock.Instant
+	// lastActive is when the stream was established, or data last arrived or was acknowledged.
+	lastActive    clock.Instant
+	readDeadline  clock.Instant
+	writeDeadline clock.Instant
 
 	header     [headerSize]byte
 	generation uint32

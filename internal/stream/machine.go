@@ -53,13 +53,21 @@ func (m *machine) buildOpen(now clock.Instant) segment {
 	return outgoing
 }
 
-// changePath assumes that everything in flight was lost, in both directions.
+// changePath assumes that everything in flight was lost. An idle stream sends
+// nothing: the peer's retransmission or probe draws any missing acknowledgment.
 func (m *machine) changePath() {
 	m.sender.congestionWindow = min(m.sender.congestionWindow, initialCongestionWindow)
 	m.sender.slowStartThreshold, m.sender.minRoundTrip = windowSize, 0
 	m.sender.rewind()
-	m.receiver.ackDue = true
 }
+
+// hasOutput reports whether the peer is owed data, an acknowledgment or a window update.
+func (m *machine) hasOutput(now clock.Instant) bool {
+	return m.sender.acked != m.sender.endOffset() || m.receiver.needsAck(now)
+}
+
+// countProgress grows whenever data arrives or is acknowledged.
+func (m *machine) countProgress() uint64 { return m.sender.acked + m.receiver.nextOffset() }
 
 // deadline returns when poll next has work, or 0.
 func (m *machine) deadline() clock.Instant {

@@ -105,8 +105,8 @@ func runSimulation(seed uint64, buffer []byte) (simulationResult, error) {
 		if stream.aborted {
 			result.abortCount++
 		} else if s.failure == nil && (!stream.client.sawEOF || !stream.host.sawEOF) {
-			s.failure = fmt.Errorf("stream=%d is incomplete: client read %d of %d, error %v; host read %d of %d", index+1,
-				stream.client.readSize, len(stream.host.output), stream.client.conn.Err(), stream.host.readSize, len(stream.client.output))
+			s.failure = fmt.Errorf("stream=%d is incomplete: client read %d of %d, error %q; host read %d of %d", index+1,
+				stream.client.readSize, len(stream.host.output), fmt.Sprint(stream.client.conn.Err()), stream.host.readSize, len(stream.client.output))
 		}
 	}
 	if s.failure == nil && (!isQuiet || len(s.acceptor.streams) != 0) {
@@ -138,6 +138,8 @@ func (s *simulation) startStream() {
 	for range s.random.IntN(6) {
 		s.schedule(s.drawDelay(time.Duration(1+s.random.IntN(60))*s.delay), func() { s.injectFault(stream) })
 	}
+	// This fault tends to meet a stream whose applications are paused.
+	s.schedule(s.drawDelay(10*time.Second), func() { s.injectFault(stream) })
 }
 
 func (s *simulation) driveApplication(a *application) {

@@ -72,6 +72,47 @@ func TestIdleStreamHoldsNoTimerAndNoBuffer(t *testing.T) {
 	}
 }
 
+func TestPathChangeOfIdleStreamSendsNothing(t *testing.T) {
+	n := newNetwork(0)
+	dialer, _ := connect(t, n, 1, content[:256])
+	countBefore := n.segmentCount
+	dialer.circuits[0].attachment.HandlePathChange()
+	dialer.circuits[0].peer.attachment.HandlePathChange()
+	if n.run(time.Minute); n.segmentCount != countBefore {
+		t.Errorf("sent %d segments, expected none", n.segmentCount-countBefore)
+	}
+}
+
+func TestIdleStreamsResumeGradually(t *testing.T) {
+	const streamCount = 200
+	n := newNetwork(0)
+	var dialers []*simulatedDialer
+	for index := range streamCount {
+		dialer, _ := connect(t, n, uint64(index+1), nil)
+		dialers = append(dialers, dialer)
+	}
+	n.run(time.Minute)
+	_, _ = dialers[0].conn.Write([]byte("recently active"))
+	n.run(time.Second)
+	for _, dialer := range dialers {
+		dialer.circuits[0].notifyClose(apierror.CircuitLost)
+	}
+	_, _ = dialers[1].conn.Write([]byte("written after the loss"))
+	_ = dialers[2].conn.CloseWrite()
+	n.run(2 * n.delay)
+	for index, dialer := range dialers[:3] {
+		if !dialer.conn.State().Attached {
+			t.Errorf("stream=%d did not resume in one round trip", index+1)
+		}
+	}
+	for _, expected := range []struct{ least, most int }{{80, 120}, {streamCount, streamCount}} {
+		n.run(maxResumeDelay / 2)
+		if count := n.circuitCount - streamCount; count < expected.least || count > expected.most {
+			t.Errorf("%d streams have resumed, expected %+v", count, expected)
+		}
+	}
+}
+
 func TestSlowReaderBoundsMemory(t *testing.T) {
 	n := newNetwork(0)
 	dialer, host := connect(t, n, 1, nil)
