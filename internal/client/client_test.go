@@ -209,6 +209,23 @@ func TestWriteToAControllerThatFallsSilent(t *testing.T) {
 	}
 }
 
+func TestRefusedReadDoesNotWaitForASilentController(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	var isFirst atomic.Bool
+	for _, fake := range fakes {
+		fake.setAnswer(func() (uint64, error) {
+			fake.silent.Store(isFirst.CompareAndSwap(false, true))
+			return 0, apierror.NoQuorum
+		})
+	}
+	c := openClient(t, identityFile)
+	connectAll(c)
+	start := time.Now()
+	if _, err := c.List(t.Context(), &apiv1.ListRequest{Linearizable: true}); !errors.Is(err, apierror.NoQuorum) || time.Since(start) >= connectionTimeout {
+		t.Errorf("error = %v after %s, expected NO_QUORUM before the silent connection times out", err, time.Since(start))
+	}
+}
+
 func TestSlowControllerIsNotAbandoned(t *testing.T) {
 	fakes, identityFile := startFakes(t, 1)
 	fakes[0].setAnswer(func() (uint64, error) {

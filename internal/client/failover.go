@@ -121,7 +121,8 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 				f.first = nil
 			}
 			candidates = f.probes
-		} else if len(f.running) == 0 {
+		} else if len(f.running) == 0 || allSilent && !f.policy.hasEffect && f.refusal != nil && f.refusal.Code == apierror.NoQuorum {
+			// A linearizable read is due within 1 s, so it does not outwait a silent controller.
 			return nil, f.describeFailure()
 		}
 		select {
