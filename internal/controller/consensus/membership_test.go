@@ -7,7 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -92,5 +96,33 @@ func TestMembershipFollowsControllerObjects(t *testing.T) {
 	cluster.writeIdentities(added, 1)
 	if leader.hasIdentity(cluster.acknowledged[0]) || follower.hasIdentity(cluster.acknowledged[0]) {
 		t.Error("a removed controller still receives writes")
+	}
+}
+
+func TestPeerConnectionNeedsCommittedKeys(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, nil, "east", "west")
+	server, peer := cluster.members[0], cluster.members[1]
+	otherKeys, err := cluster.root.IssueController(peer.object.Id, peer.object.Name, nil, time.Now())
+	requireNoError(t, err)
+	device, err := peer.credentials.IssueCredentials(pki.RoleIdentity, peer.object.Id, peer.object.Name, peer.credentials.Key, time.Now())
+	requireNoError(t, err)
+	for _, testCase := range []struct {
+		name             string
+		credentials      *pki.Credentials
+		expectedSnapshot bool
+	}{
+		{"committed controller", peer.credentials, true},
+		{"controller with other keys", otherKeys, false},
+		{"identity with the controller's ID and key", device, false},
+	} {
+		secured, err := wire.DialTLS(t.Context(), wire.TCP{}, server.object.Address, testCase.credentials.ClientTLS(wire.ProtocolPeer, pki.RoleController))
+		requireNoError(t, err)
+		conn := wire.NewConn(secured, wire.Limits{MaxQueueSize: 1 << 10})
+		requireNoError(t, conn.SendMessage(&peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT}))
+		if _, err := replica.VerifySnapshot(secured); (err == nil) != testCase.expectedSnapshot {
+			t.Errorf("%s: error = %v, expected a snapshot: %t", testCase.name, err, testCase.expectedSnapshot)
+		}
+		conn.Close()
 	}
 }
