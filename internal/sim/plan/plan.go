@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -117,6 +118,14 @@ func (p *Plan) RoundTrip(from, to NodeID) time.Duration {
 		return 0
 	}
 	return p.roundTrips[first.Region][second.Region]
+}
+
+// MaxRoundTrip returns the greatest fault-free round-trip time.
+func (p *Plan) MaxRoundTrip() (longest time.Duration) {
+	for _, roundTrips := range p.roundTrips {
+		longest = max(longest, slices.Max(roundTrips))
+	}
+	return longest
 }
 
 // FindHost returns the node of a host's identity.

@@ -15,6 +15,11 @@ const (
 	maxRetryDelay = time.Second
 	// setUpAttemptTimeout is long because set-up saturates the machines.
 	setUpAttemptTimeout = 30 * time.Second
+
+	// A paced step pauses for pacingGain times its delay beyond the tolerated one.
+	toleratedQueueingDelay = 30 * time.Millisecond
+	pacingGain             = 20
+	maxPacingDelay         = 5 * time.Second
 )
 
 // RunParallel calls task for each index below count from workerCount goroutines,
@@ -52,4 +57,17 @@ func (c *Child) Retry(ctx context.Context, description string, attempt func(cont
 			return fmt.Errorf("%s: %w", description, err)
 		}
 	}
+}
+
+// RetryPaced is Retry for the many concurrent steps of one kind. It pauses after
+// a step that queued somewhere, so that set-up settles just below saturation on
+// any hardware. Beyond it, links time out and the repairs add more load.
+func (c *Child) RetryPaced(ctx context.Context, description string, attempt func(context.Context) error) error {
+	return c.Retry(ctx, description, func(attemptContext context.Context) error {
+		start := time.Now()
+		err := attempt(attemptContext)
+		queueingDelay := time.Since(start) - 2*c.Plan.MaxRoundTrip() - toleratedQueueingDelay
+		Sleep(ctx, min(pacingGain*queueingDelay, maxPacingDelay))
+		return err
+	})
 }

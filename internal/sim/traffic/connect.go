@@ -178,7 +178,7 @@ func (d *Devices) countOpeners(circuitCount int, source *group) int {
 // openDuringSetUp acquires the device, and retries until it has a verified reply.
 func (d *Devices) openDuringSetUp(ctx context.Context, source *device, service *plan.Service, kind byte) (conn *sdk.Conn, err error) {
 	client := source.acquire()
-	err = d.child.Retry(ctx, "open a circuit", func(ctx context.Context) error {
+	err = d.child.RetryPaced(ctx, "open a circuit", func(ctx context.Context) error {
 		result := source.sendRequest(ctx, client, service, kind)
 		if result.wrong {
 			d.child.RecordIncident("identity %d got a wrong reply from %s during set-up", source.Identity, service.Name)

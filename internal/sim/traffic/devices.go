@@ -117,7 +117,7 @@ func (d *Devices) SetUp(ctx context.Context) error {
 			return err
 		}
 		current.client = current.createClient()
-		return d.child.Retry(ctx, "connect a device", current.client.Connect)
+		return d.child.RetryPaced(ctx, "connect a device", current.client.Connect)
 	})
 	if err != nil {
 		return err
