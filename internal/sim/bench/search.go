@@ -69,7 +69,7 @@ func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*se
 			if err != nil {
 				return err
 			}
-			m.usage = usage{cpuTime: sample.cpuTime - before.cpuTime, rssBytes: max(m.usage.rssBytes, sample.rssBytes), peakRSSBytes: sample.peakRSSBytes}
+			m.usage = usage{cpuTime: sample.cpuTime - before.cpuTime, rssBytes: max(m.usage.rssBytes, sample.rssBytes), peakRSSBytes: max(m.usage.peakRSSBytes, sample.peakRSSBytes)}
 		}
 		return nil
 	})

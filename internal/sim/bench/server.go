@@ -134,7 +134,7 @@ func readUsage(servers []*server) (total usage, err error) {
 			return usage{}, errors.Join(errors.New("a server has exited"), running.readLog())
 		}
 		total.cpuTime += time.Duration(stat.CPUTime() * float64(time.Second))
-		total.rssBytes, total.peakRSSBytes = max(total.rssBytes, status.VmRSS), max(total.peakRSSBytes, status.VmHWM)
+		total.rssBytes, total.peakRSSBytes = max(total.rssBytes, status.VmRSS), max(total.peakRSSBytes, status.VmHWM, status.VmRSS)
 	}
 	return total, nil
 }

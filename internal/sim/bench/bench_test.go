@@ -1,0 +1,146 @@
+//go:build linux
+
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// allCPUs exceeds any machine, so that the test process is not pinned.
+const allCPUs = 1 << 10
+
+func executeCommand(output io.Writer, arguments ...string) error {
+	root := &cobra.Command{SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(NewCommand())
+	root.SetArgs(arguments)
+	root.SetOut(output)
+	root.SetErr(io.Discard)
+	return root.ExecuteContext(context.Background())
+}
+
+// TestMain lets the test executable act as the servers that a benchmark starts.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "bench" {
+		if err := executeCommand(os.Stdout, os.Args[1:]...); err != nil {
+			panic(err)
+		}
+		return
+	}
+	m.Run()
+}
+
+func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
+	for _, arguments := range []string{"dial", "login", "login --https", "lookup", "write"} {
+		t.Run(arguments, func(t *testing.T) {
+			var output bytes.Buffer
+			if err := executeCommand(&output, strings.Fields("bench "+arguments+" --cpus 1024 --scale 0.002 --rate 30 --duration 1s -o json")...); err != nil {
+				t.Fatal(err)
+			}
+			var measured result
+			if err := json.Unmarshal(output.Bytes(), &measured); err != nil {
+				t.Fatal(err)
+			}
+			if hasRoofline := arguments == kindDial || arguments == kindLogin; measured.Attempted == 0 || measured.RSSBytes == 0 ||
+				hasRoofline != (measured.RooflineCPUUsPerOperation+measured.RooflinePerSecond > 0) {
+				t.Errorf("result = %s", &output)
+			}
+		})
+	}
+}
+
+func TestInvalidOptionsAreRefused(t *testing.T) {
+	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial -o csv"} {
+		if executeCommand(io.Discard, strings.Fields("bench "+arguments)...) == nil {
+			t.Errorf("bench %s: expected an error", arguments)
+		}
+	}
+}
+
+func TestAlteredAnswersAreDetected(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	b := &benchmark{options: &options{kind: kindDial, scale: 0.002, circuitCount: 100, logger: slog.New(slog.DiscardHandler)}, directory: t.TempDir()}
+	var err error
+	b.serverCPUs, _, err = partitionCPUs(allCPUs)
+	check(err)
+	b.cluster, err = b.startCluster(t.Context())
+	check(err)
+	defer b.cluster.close()
+	check(b.loadConfiguration(t.Context()))
+	f, err := b.newFleet(t.Context())
+	check(err)
+	defer f.disconnect()
+	check(b.prepareFleet(t.Context(), f))
+	member, random := &f.devices[0], rand.New(rand.NewPCG(1, 1))
+	exchange := func(request *wirev1.RouterMessage, verify verifier) (*wirev1.ControllerMessage, verifier) {
+		reply, err := member.router.call(t.Context(), request)
+		check(verify(reply, err))
+		return reply, verify
+	}
+
+	reply, verify := exchange(f.buildDial(member, random))
+	check(f.verifyDigests(t.Context()))
+	sealed := reply.GetDial().SealedTicket
+	for name, alter := range map[string]func(*wirev1.Ticket){
+		"sequence":      func(ticket *wirev1.Ticket) { ticket.Sequence++ },
+		"host":          func(ticket *wirev1.Ticket) { ticket.HostId++ },
+		"egress":        func(ticket *wirev1.Ticket) { ticket.EgressId = ticket.IngressId },
+		"no backup":     func(ticket *wirev1.Ticket) { ticket.Paths = ticket.Paths[:1] },
+		"shared router": func(ticket *wirev1.Ticket) { ticket.Paths[1] = ticket.Paths[0] },
+		"missing link":  func(ticket *wirev1.Ticket) { ticket.Paths[0].Routers[1] = ticket.EgressId },
+	} {
+		ticket, err := token.ParseTicket(sealed)
+		check(err)
+		key := f.findRouterByID(ticket.EgressId).ticketKey
+		alter(ticket)
+		if reply.GetDial().SealedTicket = key.Seal(ticket); verify(reply, nil) == nil {
+			t.Errorf("a ticket with altered %s passed", name)
+		}
+	}
+	if verify(nil, apierror.PermissionDenied) == nil {
+		t.Error("the denial of an allowed dial passed")
+	}
+	member.router.addCircuit(member.router.allocateSequence())
+	if err := f.verifyDigests(t.Context()); !errors.Is(err, errWrongAnswer) {
+		t.Errorf("with a circuit that the controller lacks, error = %v, expected %v", err, errWrongAnswer)
+	}
+
+	reply, verify = exchange(f.buildLogin(member, random))
+	if reply.GetLogin().Token = f.devices[1].token; verify(reply, nil) == nil {
+		t.Error("the token of another identity passed")
+	}
+	_, verify = exchange(f.buildLookup(member, random))
+	if verify(&wirev1.ControllerMessage{}, nil) == nil {
+		t.Error("an empty view passed")
+	}
+}
+
+func TestPercentileThatFallsOnAFailureIsNil(t *testing.T) {
+	var latencies histogram
+	for range 98 {
+		latencies.add(time.Millisecond)
+	}
+	if median, p99 := latencies.findPercentile(0.5, 100), latencies.findPercentile(0.99, 100); median == nil || *median != 1.1 || p99 != nil {
+		t.Errorf("median = %s, p99 = %s, expected 1.1 and a failure", formatPercentile(median), formatPercentile(p99))
+	}
+}
