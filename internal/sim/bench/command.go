@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -55,29 +56,35 @@ func NewCommand() *cobra.Command {
 			settings.kind = arguments[0]
 			return settings.validate()
 		},
-		RunE: func(command *cobra.Command, _ []string) error {
-			settings.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			result, err := runBenchmark(command.Context(), &settings)
-			if err != nil {
-				return err
-			}
-			return writeResult(command.OutOrStdout(), settings.format, result)
-		},
 	}
+	settings.bindCommand(command, (*benchmark).measureHoldfast)
 	flags := command.Flags()
-	flags.IntVar(&settings.cpuCount, "cpus", 8, "processors for the controller; for write, all five members share them")
-	flags.Float64Var(&settings.scale, "scale", 1, "multiplies the reference population; routers grow to 10,000 at scale 10")
-	flags.Uint64Var(&settings.seed, "seed", 1, "seed of the population and the arrivals")
 	flags.IntVar(&settings.circuitCount, "circuits", -1, "live circuits; -1 means 2 million times the scale")
-	flags.Float64Var(&settings.rate, "rate", 0, "measure this rate per second instead of searching for the highest")
-	flags.DurationVar(&settings.duration, "duration", 10*time.Second, "length of the reported measurement")
-	flags.BoolVar(&settings.overload, "overload", false, "afterwards offer three times the rate, and measure goodput and recovery")
 	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
 	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also search the rate of a bare TLS server")
 	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file")
-	flags.StringVarP(&settings.format, "output", "o", "table", "table, json or yaml")
 	command.AddCommand(newServeCommand())
 	return command
+}
+
+// bindCommand makes command execute run, and adds the flags that apply to any server.
+func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, context.Context) error) {
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		o.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		result, err := runBenchmark(command.Context(), o, run)
+		if err != nil {
+			return err
+		}
+		return writeResult(command.OutOrStdout(), o.format, result)
+	}
+	flags := command.Flags()
+	flags.IntVar(&o.cpuCount, "cpus", 8, "processors for the controller; for write, all five members share them")
+	flags.Float64Var(&o.scale, "scale", 1, "multiplies the reference population; routers grow to 10,000 at scale 10")
+	flags.Uint64Var(&o.seed, "seed", 1, "seed of the population and the arrivals")
+	flags.Float64Var(&o.rate, "rate", 0, "measure this rate per second instead of searching for the highest")
+	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of the reported measurement")
+	flags.BoolVar(&o.overload, "overload", false, "afterwards offer three times the rate, and measure goodput and recovery")
+	flags.StringVarP(&o.format, "output", "o", "table", "table, json or yaml")
 }
 
 func (o *options) validate() error {

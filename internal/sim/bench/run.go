@@ -34,7 +34,8 @@ type benchmark struct {
 	senderCount int
 }
 
-func runBenchmark(ctx context.Context, settings *options) (_ *result, err error) {
+// runBenchmark divides the processors, and gives run a temporary directory.
+func runBenchmark(ctx context.Context, settings *options, run func(*benchmark, context.Context) error) (_ *result, err error) {
 	b := &benchmark{options: settings, result: result{Benchmark: settings.kind, Scale: settings.scale}}
 	if b.serverCPUs, b.result.GeneratorCPUs, err = partitionCPUs(b.cpuCount); err != nil {
 		return nil, err
@@ -45,12 +46,16 @@ func runBenchmark(ctx context.Context, settings *options) (_ *result, err error)
 		return nil, err
 	}
 	defer os.RemoveAll(b.directory)
+	return &b.result, run(b, ctx)
+}
+
+func (b *benchmark) measureHoldfast(ctx context.Context) (err error) {
 	if b.cluster, err = b.startCluster(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	defer b.cluster.close()
 	if err := b.loadConfiguration(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	switch {
 	case b.kind == kindWrite:
@@ -60,7 +65,7 @@ func runBenchmark(ctx context.Context, settings *options) (_ *result, err error)
 	default:
 		err = b.measureControlProtocol(ctx)
 	}
-	return &b.result, err
+	return err
 }
 
 func (b *benchmark) measureWrites(ctx context.Context) error {

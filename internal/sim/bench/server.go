@@ -83,12 +83,16 @@ func (b *benchmark) startServer(configFile string, flags ...string) (*server, er
 	if err != nil {
 		return nil, err
 	}
+	return b.startProcess(exec.Command(executable, append([]string{"bench", "serve", configFile}, flags...)...))
+}
+
+func (b *benchmark) startProcess(command *exec.Cmd) (*server, error) {
 	log, err := os.CreateTemp(b.directory, "server-*.log")
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	started := &server{command: exec.Command(executable, append([]string{"bench", "serve", configFile}, flags...)...), logFile: log.Name()}
+	started := &server{command: command, logFile: log.Name()}
 	started.command.Stdout, started.command.Stderr = log, log
 	if started.input, err = started.command.StdinPipe(); err != nil {
 		return nil, err
