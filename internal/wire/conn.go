@@ -169,7 +169,10 @@ func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int) ([]byte, 
 	if len(queue) >= queueLimit {
 		return nil, ErrQueueFull
 	}
-	queue = slices.Grow(queue, headerSize+size)
+	if cap(queue)-len(queue) < headerSize+size {
+		// append grows a large slice by only a quarter, which copies a burst many times.
+		queue = slices.Grow(queue, max(headerSize+size, len(queue)))
+	}
 	queue = append(binary.BigEndian.AppendUint32(queue, uint32(size)), byte(frameType))
 	*c.queue = queue[:len(queue)+size]
 	if !c.flushing {
