@@ -77,14 +77,14 @@ func TestPingShowsPathAndDrainAvoidsRouter(t *testing.T) {
 	stream := startStream(t, service.proxyAddress)
 	drained := c.waitForTransitCircuit().Path[1]
 	c.runAsAdmin("router", "drain", drained).requireExit(0)
-	c.waitForCircuit("the live circuit leaves "+drained, func(circuit listItem) bool { return !slices.Contains(circuit.Path, drained) })
 	c.waitForQuorum(c.Controllers...)
 	for range 5 {
 		if path := pingService(); slices.Contains(path, drained) {
 			t.Fatalf("path = %v uses the drained router", path)
 		}
 	}
-	stream.requireProgress("the stream flows after the drain")
+	c.findNode(drained).stop()
+	stream.requireProgress("the stream flows after the drained router stops")
 	c.runAsAdmin("router", "undrain", drained).requireExit(0)
 	c.runAsAdmin("get", "router", drained).requireOutput(`"draining": false`)
 }

@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -126,4 +129,26 @@ func TestHostingRecoversWithoutQuorum(t *testing.T) {
 	hostingRouter.kill()
 	c.startHost(service.target, "--router", "edge-3")
 	waitForEcho(t, service.proxyAddress)
+}
+
+func TestStreamResumesAfterIngressAndEgressCrash(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	host := c.startHost(startEchoServer(t, "127.0.0.1:0").Addr().String(), "--router", "edge-2", "--router", "edge-3")
+	c.waitForOnlineTerminators(2)
+	stream := startStream(t, c.startProxy("scanner", "--router", "edge-1", "--router", "edge-2", "--router", "edge-3"))
+	circuit := c.waitForCircuit("the circuit starts at the preferred router", func(circuit listItem) bool { return circuit.Path[0] == "edge-1" })
+	c.waitForQuorum(c.Controllers...)
+	killNodes(c.Controllers[:3]...)
+
+	c.findNode(circuit.Path[len(circuit.Path)-1]).kill()
+	stream.requireProgress("the stream flows without its egress")
+	c.findNode("edge-1").pause()
+	stream.requireProgress("the stream flows without its ingress")
+
+	host.kill()
+	stream.requireFailure(2*convergenceTimeout, "the stream ends with its host")
+	if err := context.Cause(stream.failure); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("stream error = %v, expected ECONNRESET", err)
+	}
 }

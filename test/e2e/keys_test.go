@@ -41,30 +41,30 @@ func TestCARotation(t *testing.T) {
 	c := startDevCluster(t, "--session-ttl", "5s")
 	service := c.startEchoService()
 	stream := startStream(t, service.proxyAddress)
-	renewingFiles := map[string]string{"scanner.identity": "", "server.identity": ""}
+	renewingFiles := []string{c.resolveIdentity("scanner"), c.resolveIdentity("server")}
 	for _, router := range c.Routers {
-		renewingFiles[router.Name+"/credentials.pem"] = ""
-	}
-	readLeaf := func(name string) string {
-		credentials, err := pki.LoadCredentials(c.resolvePath(name))
-		requireNoError(t, err)
-		return string(credentials.Chain[0])
-	}
-	for name := range renewingFiles {
-		renewingFiles[name] = readLeaf(name)
+		renewingFiles = append(renewingFiles, c.resolvePath(router.Name+"/credentials.pem"))
 	}
 
 	newRootKey := c.resolvePath("root-key-2.pem")
 	c.runAsAdmin("cluster", "rotate-ca", "--root-key", c.resolvePath("root-key.pem"), "--new-root-key", newRootKey).requireExit(0)
-	for name, previousLeaf := range renewingFiles {
-		waitUntil(t, convergenceTimeout, name+" is renewed", func() error {
-			return checkCondition(readLeaf(name) != previousLeaf, "the certificate is unchanged")
+	newRoot, err := pki.LoadRoot(newRootKey)
+	requireNoError(t, err)
+	for _, path := range renewingFiles {
+		// A renewal that precedes the controller's switch of roots is repeated within a minute.
+		waitUntil(t, time.Minute+convergenceTimeout, path+" is under the new root", func() error {
+			credentials, err := pki.LoadCredentials(path)
+			if err == nil {
+				_, err = credentials.WithChain(credentials.Chain, [][]byte{newRoot.Certificate})
+			}
+			return err
 		})
 	}
 	c.runAsAdmin("cluster", "retire-ca", "--root-key", newRootKey, "--confirm").requireExit(0)
 	c.waitForQuorum(c.Controllers...)
 	waitUntil(t, convergenceTimeout, "a certificate under the old root is refused", func() error {
-		return c.runAs("visitor", "login").checkExit(exitPermissionDenied)
+		// Unlike login, this command does not renew the certificate if it is still accepted.
+		return c.runAs("visitor", "services").checkExit(exitPermissionDenied)
 	})
 	stream.requireProgress("the stream flows after the rotation")
 

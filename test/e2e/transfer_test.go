@@ -5,12 +5,16 @@ import (
 	"crypto/sha256"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"slices"
 	"strconv"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const downloadSize = 100 << 20
@@ -94,4 +98,29 @@ func TestDevStopsPausedChildrenAndRestartsNone(t *testing.T) {
 			t.Errorf("%s outlived holdfast dev", node.Name)
 		}
 	}
+}
+
+func TestConcurrentUploadsEndWithHalfClose(t *testing.T) {
+	t.Parallel()
+	address := startDevCluster(t).startEchoService().proxyAddress
+	var uploads errgroup.Group
+	for index := range 200 {
+		uploads.Go(func() error {
+			payload := make([]byte, index*1000)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(payload)
+			conn, err := net.Dial("tcp", address)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			_ = conn.SetDeadline(time.Now().Add(commandTimeout))
+			go func() {
+				_, _ = conn.Write(payload)
+				_ = conn.(*net.TCPConn).CloseWrite()
+			}()
+			reply, err := io.ReadAll(conn)
+			return checkCondition(err == nil && bytes.Equal(reply, payload), "reply of %d bytes, %v; expected the %d sent", len(reply), err, len(payload))
+		})
+	}
+	requireNoError(t, uploads.Wait())
 }

@@ -4,15 +4,12 @@ package output
 import (
 	"bufio"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
-
-	"go.yaml.in/yaml/v3"
 )
 
 // Format is the value of the --output flag.
@@ -58,42 +55,6 @@ func (f *Format) Write(destination io.Writer, document any, writeText func(*Text
 	}
 	_, err = destination.Write(append(encoded, '\n'))
 	return err
-}
-
-func writeYAML(destination io.Writer, encodedJSON []byte) error {
-	var document yaml.Node
-	if err := yaml.Unmarshal(encodedJSON, &document); err != nil {
-		return err
-	}
-	setBlockStyle(&document)
-	buffered := bufio.NewWriter(destination)
-	encoder := yaml.NewEncoder(buffered)
-	encoder.SetIndent(2)
-	return errors.Join(encoder.Encode(&document), encoder.Close(), buffered.Flush())
-}
-
-// setBlockStyle keeps the quotes of string values, so that no YAML version reads one as another type.
-func setBlockStyle(node *yaml.Node) {
-	for index, child := range node.Content {
-		if isKey := node.Kind == yaml.MappingNode && index%2 == 0; isKey || child.Kind != yaml.ScalarNode {
-			child.Style = 0
-		}
-		setBlockStyle(child)
-	}
-}
-
-// WriteYAMLAsJSON writes a stream of YAML documents as one JSON array.
-func WriteYAMLAsJSON(destination io.Writer, source io.Reader) error {
-	documents := []map[string]any{}
-	for decoder := yaml.NewDecoder(source); ; {
-		var document map[string]any
-		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return new(JSON).Write(destination, documents, nil)
-		} else if err != nil {
-			return err
-		}
-		documents = append(documents, document)
-	}
 }
 
 // Text is output for a terminal. Consecutive rows are aligned in columns.

@@ -1,8 +1,12 @@
 package output
 
 import (
+	"errors"
+	"reflect"
 	"strings"
 	"testing"
+
+	"go.yaml.in/yaml/v3"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -28,5 +32,21 @@ func TestWrite(t *testing.T) {
 		if err != nil || written.String() != expected {
 			t.Errorf("%s output = %q, %v; expected %q", format, written.String(), err, expected)
 		}
+	}
+}
+
+func TestYAMLParsesToTheSameDocument(t *testing.T) {
+	expected := map[string]any{
+		"empty": map[string]any{}, "absent": nil, "ratio": 1.5,
+		"items": []any{
+			map[string]any{"name": "yes: #\"\\\n\x7f\u0085é", "nested": map[string]any{"list": []any{1, true}}},
+			[]any{[]any{}, []any{"a", "b"}},
+		},
+	}
+	var written strings.Builder
+	var parsed map[string]any
+	err := errors.Join(new(YAML).Write(&written, expected, nil), yaml.Unmarshal([]byte(written.String()), &parsed))
+	if err != nil || !reflect.DeepEqual(parsed, expected) {
+		t.Errorf("parsed = %v, %v; expected %v from:\n%s", parsed, err, expected, &written)
 	}
 }
