@@ -210,7 +210,7 @@ func (c *connection) readMessages() error {
 		case *wirev1.RouterMessage_Presence:
 			err = c.reporter.ReportPresence(body.Presence)
 		case *wirev1.RouterMessage_Time:
-			c.gateway.deliverTime(body.Time)
+			c.gateway.deliverTime(c, body.Time)
 		default:
 			received.submit(len(payload))
 		}

@@ -89,7 +89,7 @@ type Gateway struct {
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
 	ingresses   map[ids.Router]*ingress
-	timeQueries map[uint64]chan<- int64
+	timeQueries map[timeQuery]chan<- int64
 }
 
 // trigger wakes a background loop. Signals that arrive during a round share the next.
@@ -123,7 +123,7 @@ func New(options Options) *Gateway {
 		sweepTrigger:   make(trigger, 1),
 		connections:    map[*connection]struct{}{},
 		ingresses:      map[ids.Router]*ingress{},
-		timeQueries:    map[uint64]chan<- int64{},
+		timeQueries:    map[timeQuery]chan<- int64{},
 	}
 	if g.logger == nil {
 		g.logger = slog.Default()

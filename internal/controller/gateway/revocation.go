@@ -63,7 +63,6 @@ func (g *Gateway) runSweepLoop(swept auth.State) {
 			sweepers.Go(func() {
 				for _, router := range part {
 					g.sweepIngress(router, scope)
-					runtime.Gosched()
 				}
 			})
 		}

@@ -15,6 +15,12 @@ const (
 	timeQueryTimeout    = 500 * time.Millisecond
 )
 
+// timeQuery is pending until its first reply, so that one router cannot answer for the others.
+type timeQuery struct {
+	conn  *connection
+	nonce uint64
+}
+
 // QueryClusterTime asks enrolled routers for cluster time, and reports whether
 // any knew it. It returns the greatest answer plus the duration of the query,
 // so an error can only shorten a lease.
@@ -25,12 +31,16 @@ func (g *Gateway) QueryClusterTime(ctx context.Context) (time.Time, bool) {
 	rand.Read(random[:])
 	nonce, answers := binary.BigEndian.Uint64(random[:]), make(chan int64, len(witnesses))
 	g.mutex.Lock()
-	g.timeQueries[nonce] = answers
+	for _, conn := range witnesses {
+		g.timeQueries[timeQuery{conn, nonce}] = answers
+	}
 	g.mutex.Unlock()
 	defer func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		delete(g.timeQueries, nonce)
+		for _, conn := range witnesses {
+			delete(g.timeQueries, timeQuery{conn, nonce})
+		}
 	}()
 
 	ctx, cancel := context.WithTimeout(ctx, timeQueryTimeout)
@@ -53,11 +63,13 @@ func (g *Gateway) QueryClusterTime(ctx context.Context) (time.Time, bool) {
 	return time.UnixMilli(greatestMs).Add(time.Since(startedAt)), true
 }
 
-func (g *Gateway) deliverTime(reply *wirev1.TimeReply) {
+func (g *Gateway) deliverTime(conn *connection, reply *wirev1.TimeReply) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	select {
-	case g.timeQueries[reply.Nonce] <- reply.TimeMs:
-	default:
+	query := timeQuery{conn, reply.Nonce}
+	if answers := g.timeQueries[query]; answers != nil {
+		delete(g.timeQueries, query)
+		// The channel has room for one answer from each witness.
+		answers <- reply.TimeMs
 	}
 }
