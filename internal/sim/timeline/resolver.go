@@ -4,6 +4,7 @@ package timeline
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -65,14 +66,28 @@ type Resolver struct {
 func NewResolver(p *plan.Plan) (*Resolver, error) {
 	r := &Resolver{Faults: slices.Concat(p.Scenario.Faults, drawRandomFaults(p)), plan: p, outageEnds: map[plan.NodeID]time.Duration{}}
 	slices.SortStableFunc(r.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
-	for _, fault := range r.Faults {
-		for _, target := range []*scenario.Target{&fault.Target, fault.Peer} {
-			if err := r.checkTarget(fault.Action, target); err != nil {
-				return nil, fmt.Errorf("fault %s at %s: %w", fault.Action, fault.At, err)
-			}
+	for index, fault := range r.Faults {
+		if err := errors.Join(r.checkTarget(fault.Action, &fault.Target), r.checkTarget(fault.Action, fault.Peer), r.checkBackup(index)); err != nil {
+			return nil, fmt.Errorf("fault %s at %s: %w", fault.Action, fault.At, err)
 		}
 	}
 	return r, nil
+}
+
+// checkBackup requires an earlier backup of every node that may start from one.
+func (r *Resolver) checkBackup(index int) error {
+	fault := &r.Faults[index]
+	if fault.Disk != scenario.DiskBackup {
+		return nil
+	}
+	for _, node := range r.listCandidates(fault.Action, &fault.Target) {
+		if !slices.ContainsFunc(r.Faults[:index], func(earlier scenario.Fault) bool {
+			return earlier.Action == scenario.Backup && slices.Contains(r.listCandidates(earlier.Action, &earlier.Target), node)
+		}) {
+			return fmt.Errorf("disk backup needs an earlier backup of %s, and only controllers have backups", r.plan.Nodes[node].Name)
+		}
+	}
+	return nil
 }
 
 func (r *Resolver) checkTarget(action scenario.Action, target *scenario.Target) error {
@@ -178,6 +193,9 @@ func (r *Resolver) listCandidates(action scenario.Action, target *scenario.Targe
 	switch {
 	case action.TargetsOnlyControllers():
 		nodes = nodes[:len(r.plan.Controllers)]
+	case action == scenario.StepClock:
+		// The SDK takes no clock, because it never reads the wall clock.
+		nodes = nodes[:len(r.plan.Controllers)+len(r.plan.Routers)]
 	case action.IsNetworkFault() && target.Share == 0 && target.Count == 0:
 		// A region's devices and administrators are on its side of a cut.
 		nodes = append(append(nodes, r.plan.Sites...), r.plan.Admin)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,11 +104,17 @@ func TestRandomOutagesNeverOverlapOnANode(t *testing.T) {
 	}
 }
 
-func TestUnknownNodeNameIsRefused(t *testing.T) {
+func TestImpossibleFaultIsRefused(t *testing.T) {
 	p := buildPlan(t, "region-fire.yaml", 1)
-	p.Scenario.Faults = []scenario.Fault{{Action: scenario.Kill, Target: scenario.Target{Names: []string{"c1", "c6"}}}}
-	if _, err := NewResolver(p); err == nil {
-		t.Error("node name c6 was accepted")
+	for expected, fault := range map[string]scenario.Fault{
+		`no node named "c6"`:   {Action: scenario.Kill, Target: scenario.Target{Names: []string{"c1", "c6"}}},
+		"earlier backup of c1": {Action: scenario.Start, Disk: scenario.DiskBackup},
+		"matches no node":      {Action: scenario.StepClock, Target: scenario.Target{Role: scenario.Host}},
+	} {
+		p.Scenario.Faults = []scenario.Fault{fault}
+		if _, err := NewResolver(p); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected one that contains %q", err, expected)
+		}
 	}
 }
 
