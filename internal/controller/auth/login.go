@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -103,7 +105,12 @@ func (a *Authority) RenewRouter(state *State, peer pki.Peer) (*wirev1.RenewReply
 }
 
 func (a *Authority) issueCertificate(state *State, subject pki.Subject) (*wirev1.RenewReply, error) {
-	chain, err := a.credentials.Load().Issuer.Issue(subject, state.Status.ClusterTime)
+	credentials := a.credentials.Load()
+	committed := state.Snapshot.Controller(ids.Controller(credentials.ID)).GetIssuerChain()
+	if len(committed) > 0 && !slices.EqualFunc(committed, credentials.Chain[1:], bytes.Equal) {
+		return nil, state.NewError(apierror.NotReady, "controller %q has not adopted the rotated CA yet", credentials.Name)
+	}
+	chain, err := credentials.Issuer.Issue(subject, state.Status.ClusterTime)
 	if err != nil {
 		return nil, err
 	}
