@@ -9,6 +9,7 @@ clocks agree only within a bound. A checker that blames the product for the scen
 
 Records are stored by column, as varints, with one zstd frame for each column of a 10-second block. Hot times have a resolution of 100 µs.
 A synthetic block of 2,500 connects takes 7.0 bytes for each (`TestConnectsStaySmall`), which extrapolates to 20 MiB for 3 million.
+The whole history of `region-fire.yaml --scale 0.05` took 1.3 MiB. Repeated 20 times in memory, it was judged and measured in 1.3 s on 2 cores.
 
 Ownership events would not fit: about 16 million of them, each with a random router and sequence. All events of a circuit happen at its ingress,
 so each process audits them as they happen against its own table of owners, and records only violations and sums for each 100 ms. The cost

@@ -40,9 +40,10 @@ func newTimeline(recorded *history.History) *timeline {
 		}
 	}
 	for _, fault := range recorded.Faults {
-		add(fault.Start, cmp.Or(fault.Description, string(fault.Kind)))
+		description := cmp.Or(fault.Description, string(fault.Kind))
+		add(fault.Start, description)
 		if len(fault.Controllers) > 0 && fault.Kind != history.FaultRecover && fault.End >= fault.Start+time.Second {
-			add(fault.End, "controller fault ends")
+			add(fault.End, "end of "+description)
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(descriptions)) {

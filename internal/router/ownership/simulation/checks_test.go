@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
 )
 
@@ -74,15 +73,20 @@ func (w *world) checkBackupPaths() {
 	}
 }
 
-func (t *transfer) canHaveBackup() bool {
-	r := t.connection.router
-	for _, open := range t.connection.channels {
-		path := r.circuits[open.routed.GetSequence()].Path
-		if path.Len() > 1 && t.controllers[0].findPath(r.id, path.Destination(), nil, path.IDs()) == nil {
-			return false
-		}
+// listCircuits returns the latest event of each circuit of an open stream.
+func (t *transfer) listCircuits() []ownership.Event {
+	var circuits []ownership.Event
+	for _, number := range slices.Sorted(maps.Keys(t.connection.channels)) {
+		circuits = append(circuits, t.connection.router.circuits[t.connection.channels[number].routed.GetSequence()])
 	}
-	return true
+	return circuits
+}
+
+func (t *transfer) canHaveBackup() bool {
+	return !slices.ContainsFunc(t.listCircuits(), func(circuit ownership.Event) bool {
+		path := circuit.Path
+		return path.Len() > 1 && t.controllers[0].findPath(path.Source(), path.Destination(), nil, path.IDs()) == nil
+	})
 }
 
 func (w *world) crashTransit() {
@@ -104,25 +108,24 @@ func (w *world) checkReplacedBackups() {
 func (w *world) checkIdleCircuits() {
 	const duration = 75 * time.Second
 	lossy := w.drawLink()
-	var intact []ids.Circuit
-	for _, id := range edgeIDs {
-		for _, circuit := range slices.SortedFunc(maps.Values(w.routers[id].circuits), compareSequences) {
-			if !circuit.Path.Contains(lossy.Link) && !circuit.Path.Contains(lossy.reverse.Link) {
-				intact = append(intact, circuit.Circuit)
-			}
+	crossesLink := func(circuit ownership.Event) bool {
+		return circuit.Path.Contains(lossy.Link) || circuit.Path.Contains(lossy.reverse.Link)
+	}
+	var intact []ownership.Event
+	for _, t := range w.transfers {
+		// A stream that loses one of two circuits replaces both.
+		if t.longLived && t.mustSurvive() && !slices.ContainsFunc(t.listCircuits(), crossesLink) {
+			intact = append(intact, t.listCircuits()...)
 		}
 	}
 	w.trace("link %v drops frames", lossy.Link)
 	w.pathsStayIntact = false
 	w.dropFrames(lossy, duration)
 	w.advance(duration)
-	for _, circuit := range intact {
+	for _, event := range intact {
+		circuit := event.Circuit
 		if _, live := w.routers[circuit.Ingress].circuits[circuit.Sequence]; !live {
 			w.fail("circuit %s was closed by loss on link %v, which it does not cross", circuit, lossy.Link)
 		}
 	}
-}
-
-func compareSequences(a, b ownership.Event) int {
-	return int(a.Circuit.Sequence) - int(b.Circuit.Sequence)
 }
