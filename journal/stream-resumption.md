@@ -19,23 +19,29 @@ Each binding has its own acceptor and a random ID, so a restarted host never rec
 ## Make before break
 
 A stream keeps its circuit until the host answers on a newer one. Closing a stalled circuit first would be simpler, but with no
-controller alive it cannot be replaced, and its path may recover. For the same reason a silent router is replaced after 1 s but
+controller alive it cannot be replaced, and its path may recover. For the same reason a silent router is replaced after 0.5 s but
 disconnected only after 5 s.
 
 Whichever end receives a segment on a newer circuit closes the older ones. If the host closed the old circuit on the new open, that
 close would race with its answer and start yet another resumption. A host whose newest circuit is lost falls back to the previous one.
 
+## Idle streams wait
+
+The first version resumed every stream as soon as its circuit was lost, and acknowledged on every path change. In the reference scenario one
+killed egress ends 160,000 mostly idle circuits, and a transit death switches 300,000, so that work competed with new dials. An idle stream
+now resumes at a uniform time within its idle time, 10 s at most, and sends nothing on a path change. The cost falls on a host that speaks first after a long silence.
+
 ## Evidence
 
 The simulation runs `Conn` and `Acceptor` on one goroutine with up to 40% loss, duplication and reordering, opens replayed up to 2 minutes
 late, router deaths, one-way path failures, roaming, stalled readers and aborts. Its dialer is a stand-in: the SDK's retry policy is tested against real routers.
-100,000 seeds (917,000 circuits, 16.6 million segments, 24 s on 8 cores) found no violation. Each safeguard was then removed in turn:
+100,000 seeds (997,000 circuits, 18.9 million segments, 46 s on 4 cores) found no violation. Each safeguard was then removed in turn:
 
 | Removed | First failing seed | Report |
 |---|---|---|
 | Tombstones | 1 | accepted twice |
-| Watermarks | 10 | accepted twice |
-| Gap check before end of file | 0 | EOF after 0 of 37,530 bytes |
-| Reset distinct from end of file | 4 | EOF after 2,257 of 6,863 bytes |
-| Probes | 5 | stream incomplete |
+| Watermarks | 4 | accepted twice |
+| Gap check before end of file | 2 | EOF after 5,218 of 7,596 bytes |
+| Reset distinct from end of file | 4 | EOF after 0 of 347 bytes |
+| Probes | 2 | stream incomplete |
 | The host's fallback | 4 | stream incomplete |

@@ -83,7 +83,7 @@ func (d *dialer) establish(ctx context.Context, search *circuitSearch, hasEarlyD
 		if !hasEarlyData && attemptCount > 1 {
 			return err
 		}
-		if search.backoff.isFinal(err) || outage.isFinal(err) {
+		if search.backoff.isFinal(err) || outage.isFinal(err, openAbsenceTimeout) {
 			return err
 		}
 		if err = d.waitToRetry(ctx, search, err); err != nil && !d.stream.State().Established {

@@ -21,6 +21,9 @@ const (
 	// hostAbsenceTimeout is how long a stream waits for an offline host, whose
 	// routers may be restarting.
 	hostAbsenceTimeout = 15 * time.Second
+	// openAbsenceTimeout is shorter, because the caller of DialEarly may know
+	// that its request is safe to repeat at another host.
+	openAbsenceTimeout = 3 * time.Second
 )
 
 var errUnanswered = apierror.New(apierror.Unavailable, "the host did not answer")
@@ -161,7 +164,7 @@ func (d *dialer) resume() {
 		}
 		if d.stream.State().Attached {
 			lost = outage{}
-		} else if lost.isFinal(err) || (!isTransient(err) && !errors.Is(err, ErrLeaseExpired)) {
+		} else if lost.isFinal(err, hostAbsenceTimeout) || (!isTransient(err) && !errors.Is(err, ErrLeaseExpired)) {
 			d.stream.Fail(fmt.Errorf("resume: %w", err))
 			return
 		}
@@ -175,7 +178,7 @@ func (d *dialer) resume() {
 type outage struct{ start, hostAbsenceStart clock.Instant }
 
 // isFinal records a failure, and reports whether to give up.
-func (o *outage) isFinal(cause error) bool {
+func (o *outage) isFinal(cause error, absenceTimeout time.Duration) bool {
 	now := clock.ReadProcessClock()
 	if o.start == 0 {
 		o.start = now
@@ -183,7 +186,7 @@ func (o *outage) isFinal(cause error) bool {
 	if o.hostAbsenceStart == 0 || (!errors.Is(cause, ErrNoTerminator) && !errors.Is(cause, ErrRejected)) {
 		o.hostAbsenceStart = now
 	}
-	return now.Sub(o.start) >= stream.ResumeTimeout || now.Sub(o.hostAbsenceStart) >= hostAbsenceTimeout
+	return now.Sub(o.start) >= stream.ResumeTimeout || now.Sub(o.hostAbsenceStart) >= absenceTimeout
 }
 
 // openCircuit makes one attempt. It returns nil once the host has answered it,

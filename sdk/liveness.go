@@ -10,23 +10,26 @@ import (
 const (
 	clientKeepalive = 10 * time.Second
 	hostKeepalive   = time.Second
-	// After a ping, a router that stays silent for unresponsiveTimeout is
+	// After a ping, a router that stays silent for liveness.probeTimeout is
 	// replaced if another one answers. It is disconnected only later, because
 	// its circuits cannot be replaced while no controller is reachable.
-	unresponsiveTimeout = time.Second
-	clientSilenceLimit  = 5 * time.Second
-	hostSilenceLimit    = 3 * time.Second
+	minProbeTimeout    = 500 * time.Millisecond
+	maxProbeTimeout    = 1500 * time.Millisecond
+	clientSilenceLimit = 5 * time.Second
+	hostSilenceLimit   = 3 * time.Second
 )
 
 // liveness is guarded by connection.mutex. Its times are on clock.ReadProcessClock.
 type liveness struct {
 	timer *time.Timer
+	// probeTimeout derives from the time to connect, which is three round trips.
+	probeTimeout time.Duration
 	// probeStart is when the oldest ping with no frame after it was sent, or 0.
 	probeStart clock.Instant
 	// silentChecks counts timer expiries since probeStart. Counting them, and
 	// not elapsed time, keeps a pause of this process from condemning the router.
 	silentChecks int
-	// urgent means that the timer runs for unresponsiveTimeout.
+	// urgent means that the timer runs for probeTimeout.
 	urgent  bool
 	hosting bool
 }
@@ -50,7 +53,7 @@ func (c *connection) isProbing() bool {
 func (c *connection) isUnresponsive() bool { return c.isProbing() && c.liveness.silentChecks > 0 }
 
 // sendPing requires mutex. If isUrgent, the answer is checked for after
-// unresponsiveTimeout, and otherwise at the next keepalive.
+// probeTimeout, and otherwise at the next keepalive.
 func (c *connection) sendPing(isUrgent bool) {
 	state := &c.liveness
 	state.urgent = isUrgent
@@ -62,7 +65,7 @@ func (c *connection) sendPing(isUrgent bool) {
 	ping.RequestId = c.lastRequest
 	_ = c.frames.SendMessage(ping)
 	if isUrgent {
-		state.timer.Reset(unresponsiveTimeout)
+		state.timer.Reset(state.probeTimeout)
 	} else {
 		state.timer.Reset(drawDuration(state.keepalive(), 0.9, 1))
 	}
@@ -101,7 +104,7 @@ func (c *connection) checkLiveness() {
 	if isSilent {
 		state.silentChecks++
 	}
-	isDead := isSilent && state.silentChecks >= int(silenceLimit/unresponsiveTimeout)
+	isDead := isSilent && state.silentChecks >= int(silenceLimit/state.probeTimeout)
 	isUnused := c.userCount == 0 && len(c.channels) == 0 && len(c.requests) == 0
 	switch {
 	case c.closed:

@@ -144,6 +144,7 @@ func (c *Client) dialRouter(router pki.RouterAddress) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	start := time.Now()
 	config := credentials.ClientTLS(wire.ProtocolEdge, pki.RoleRouter)
 	transport, err := wire.DialTLS(c.lifetime, boundedNetwork{c.options.network}, router.Address, config)
 	if err != nil {
@@ -174,6 +175,7 @@ func (c *Client) dialRouter(router pki.RouterAddress) (*connection, error) {
 		channels:          map[uint64]*channel{},
 		beacon:            welcome.Beacon,
 		beaconTime:        clock.System{}.Now(),
+		liveness:          liveness{probeTimeout: min(max(time.Since(start), minProbeTimeout), maxProbeTimeout)},
 		draining:          welcome.Draining,
 	}, nil
 }
