@@ -82,13 +82,28 @@ func BenchmarkStore(b *testing.B) {
 			} {
 				b.Run(write.name, func(b *testing.B) {
 					command := encodeMessage(write.transaction)
+					store := New()
 					for b.Loop() {
-						if _, err := (&Store{working: f.Snapshot}).Apply(f.Index()+1, time.UnixMilli(1), command); err != nil {
+						store.working = f.Snapshot
+						store.shareWorking()
+						if _, err := store.Apply(f.Index()+1, time.UnixMilli(1), command); err != nil {
 							b.Fatal(err)
 						}
 					}
 				})
 			}
+			b.Run("PutIdentityInBatchesOf32", func(b *testing.B) {
+				store := New()
+				store.working = f.Snapshot
+				for index := f.Index() + 1; b.Loop(); index++ {
+					if _, err := store.Apply(index, time.UnixMilli(1), encodeMessage(newBatch(1))); err != nil {
+						b.Fatal(err)
+					}
+					if index%32 == 0 {
+						store.Publish(index)
+					}
+				}
+			})
 			b.Run("WriteTo", func(b *testing.B) {
 				for b.Loop() {
 					if _, err := f.WriteTo(io.Discard); err != nil {

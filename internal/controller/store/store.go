@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -22,6 +23,9 @@ const commandFormat = 1
 type Store struct {
 	current atomic.Pointer[publication]
 	working *Snapshot
+	// unsharedOwner owns nodes that only working refers to. It is replaced
+	// whenever working is handed to another goroutine.
+	unsharedOwner persistent.Owner
 	// controllers caches the result of Controllers.
 	controllers []*wirev1.ControllerInfo
 }
@@ -33,7 +37,7 @@ type publication struct {
 
 // New returns a Store with no objects.
 func New() *Store {
-	store := &Store{working: Empty()}
+	store := &Store{working: Empty(), unsharedOwner: persistent.NewOwner()}
 	store.current.Store(&publication{store.working, make(chan struct{})})
 	return store
 }
@@ -54,14 +58,24 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 		return nil, err
 	}
 	transaction.TimeMs = clusterTime.UnixMilli()
-	next, result, err := s.working.Apply(index, transaction)
+	owner := s.unsharedOwner
+	if !s.working.canApplyInPlace(transaction) {
+		owner = persistent.NewOwner()
+	}
+	finished, err := s.working.runTransaction(owner, index, transaction)
 	if err != nil {
 		return nil, err
 	}
-	if s.working = next; next.Version(apiv1.Kind_KIND_CONTROLLER) == index {
+	if s.working = finished.Snapshot; s.working.Version(apiv1.Kind_KIND_CONTROLLER) == index {
 		s.controllers = nil
 	}
-	return encodeMessage(result), nil
+	return encodeMessage(finished.result), nil
+}
+
+// shareWorking returns the working state, which no later command modifies.
+func (s *Store) shareWorking() *Snapshot {
+	s.unsharedOwner = persistent.NewOwner()
+	return s.working
 }
 
 // Publish makes the working state the current snapshot, at index.
@@ -69,13 +83,13 @@ func (s *Store) Publish(index uint64) {
 	if s.working.index != index {
 		s.working = s.working.advance(index)
 	}
-	close(s.current.Swap(&publication{s.working, make(chan struct{})}).replaced)
+	close(s.current.Swap(&publication{s.shareWorking(), make(chan struct{})}).replaced)
 }
 
 // Capture returns a function that streams the working state as of this call.
 // The function may run on any goroutine.
 func (s *Store) Capture() func(io.Writer) error {
-	captured := s.working
+	captured := s.shareWorking()
 	return func(writer io.Writer) error {
 		_, err := captured.WriteTo(writer)
 		return err

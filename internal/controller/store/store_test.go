@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -125,4 +127,54 @@ func FuzzApply(f *testing.F) {
 			t.Fatalf("the state did not round-trip: %v", err)
 		}
 	})
+}
+
+// Snapshot.Apply never edits in place, so it is the reference for Store.Apply.
+func TestInPlaceEditsMatchCopiesAndLeaveSharedStatesIntact(t *testing.T) {
+	random, store, reference := rand.New(rand.NewPCG(1, 2)), New(), Empty()
+	var checks []func()
+	for index := uint64(1); index <= 3000; index++ {
+		name := fmt.Sprint("n", random.IntN(1500))
+		identity := &apiv1.Identity{Name: name, Attributes: []string{fmt.Sprint("a", random.IntN(50))}}
+		transaction := Put(identity)
+		switch random.IntN(12) {
+		case 0:
+			transaction = newDelete(identityKind, name)
+		case 1:
+			identity.Id = 1
+		case 2:
+			identity.Staff = &apiv1.Staff{Provider: "absent", Subject: "s"}
+		case 3:
+			transaction = Put(identity, newPolicy("dangling", dial, selectNames("absent"), selectAll()))
+		}
+		transaction.TimeMs = 1
+		next, expectedResult, expectedErr := reference.Apply(index, transaction)
+		result, err := store.Apply(index, time.UnixMilli(1), encodeMessage(transaction))
+		if fmt.Sprint(err) != fmt.Sprint(expectedErr) || err == nil && !bytes.Equal(result, encodeMessage(expectedResult)) {
+			t.Fatalf("index=%d: result=%x error=%v, expected %v and %v", index, result, err, expectedResult, expectedErr)
+		}
+		if err != nil {
+			continue
+		}
+		reference = next
+		var write func(io.Writer) error
+		switch random.IntN(40) {
+		case 0:
+			write = store.Capture()
+		case 1:
+			store.Publish(index)
+			write = (&Store{working: store.Current()}).Capture()
+		default:
+			continue
+		}
+		checks = append(checks, func() {
+			var actual bytes.Buffer
+			if err := write(&actual); err != nil || !bytes.Equal(actual.Bytes(), encodeSnapshot(t, next)) {
+				t.Fatalf("the state shared at index=%d differs from the reference: error=%v", index, err)
+			}
+		})
+	}
+	for _, check := range checks {
+		check()
+	}
 }

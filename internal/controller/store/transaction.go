@@ -61,7 +61,7 @@ func (s *Snapshot) advance(index uint64) *Snapshot {
 // Apply returns the state after transaction, at index. It modifies neither s nor
 // transaction. Errors are *apierror.Error.
 func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
-	finished, err := s.runTransaction(index, transaction)
+	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -73,7 +73,7 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	if err := validateKeySets(transaction); err != nil {
 		return nil, err
 	}
-	finished, err := s.runTransaction(s.index+1, transaction)
+	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,19 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	return finished.result, nil
 }
 
-func (s *Snapshot) runTransaction(index uint64, transaction *apiv1.Transaction) (*edit, error) {
+// canApplyInPlace reports whether transaction only creates one identity. Every
+// refusal of it precedes its first modification, and it revokes nothing, so it
+// needs no intact earlier state.
+func (s *Snapshot) canApplyInPlace(transaction *apiv1.Transaction) bool {
+	if len(transaction.Puts) != 1 || transaction.Prune || len(transaction.Deletes)+len(transaction.Updates)+len(transaction.Assertions) > 0 {
+		return false
+	}
+	identity := transaction.Puts[0].GetIdentity()
+	return identity != nil && s.identities.findID(identity.Name) == 0
+}
+
+// runTransaction modifies the nodes of s that owner owns. Unless canApplyInPlace holds, owner must be new.
+func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transaction *apiv1.Transaction) (*edit, error) {
 	if err := Validate(transaction); err != nil {
 		return nil, err
 	}
@@ -100,7 +112,7 @@ func (s *Snapshot) runTransaction(index uint64, transaction *apiv1.Transaction) 
 		return nil, err
 	}
 	base := s.advance(index)
-	e := &edit{Snapshot: new(*base), owner: persistent.NewOwner(), base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
+	e := &edit{Snapshot: new(*base), owner: owner, base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
 	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.revokeIssuers, e.checkInvariants, e.checkAssertions} {
 		if err := step(); err != nil {
 			return nil, err
