@@ -94,7 +94,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newExplainCommand(), a.newBlockCommand(), a.newUnblockCommand())
 	addCommandGroup(root, "Operate the network:",
 		a.newDevCommand(), a.newControllerCommand(), a.newRouterCommand(), a.newClusterCommand(),
-		a.newBackupCommand(), a.newRestoreCommand(), a.newAuditCommand())
+		a.newBackupCommand(), a.newRestoreCommand(), a.newAuditCommand(), a.newConsoleCommand())
 	root.AddCommand(a.newVersionCommand())
 	a.trackParsing(root)
 	return root

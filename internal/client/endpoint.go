@@ -42,6 +42,7 @@ type endpoint struct {
 	runtime apiv1connect.RuntimeServiceClient
 	device  apiv1connect.DeviceServiceClient
 	cluster apiv1connect.ClusterServiceClient
+	console apiv1connect.ConsoleServiceClient
 }
 
 // newEndpoint connects on first use, and disconnects when lifetime ends.
@@ -67,6 +68,7 @@ func newEndpoint(lifetime context.Context, network wire.Network, address string,
 	e.runtime = apiv1connect.NewRuntimeServiceClient(httpClient, baseURL)
 	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)
 	e.cluster = apiv1connect.NewClusterServiceClient(httpClient, baseURL)
+	e.console = apiv1connect.NewConsoleServiceClient(httpClient, baseURL)
 	return e
 }
 

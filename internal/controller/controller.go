@@ -24,6 +24,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
@@ -158,7 +159,8 @@ func (c *Controller) startServices() error {
 	})
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
-	c.api = &api.Server{ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers, Audit: c.audit}
+	c.api = &api.Server{ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers, Audit: c.audit, History: &console.History{}}
+	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
 	var err error
 	c.api.Blocks, err = block.Load(block.Options{
 		ID: ids.Controller(c.options.Credentials.ID), Name: c.options.Credentials.Name, FS: c.options.FS, DataDirectory: c.options.Config.DataDirectory,

@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -42,6 +43,7 @@ type Server struct {
 	Gateway         *gateway.Gateway
 	Blocks          *block.Manager
 	Audit           *audit.Log
+	History         *console.History
 	// ObserveRequest is called after each unary request.
 	ObserveRequest func(procedure string, err error, duration time.Duration)
 
@@ -60,6 +62,8 @@ func (s *Server) NewHandler() *http.ServeMux {
 	mountService(apiv1connect.NewRuntimeServiceHandler(s, options))
 	mountService(apiv1connect.NewDeviceServiceHandler(s, options))
 	mountService(apiv1connect.NewClusterServiceHandler(s, options))
+	mountService(apiv1connect.NewConsoleServiceHandler(s, options))
+	mountService(console.Path, s.newConsoleHandler())
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
 	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(applyHandler, maxApplyRequestSize), func(request *http.Request) error {

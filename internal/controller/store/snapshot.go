@@ -21,7 +21,7 @@ const (
 
 // Snapshot is the configuration at one log index. It is immutable, and so is
 // every message that it returns. A lookup of an absent message returns nil.
-// Iterators yield in name order.
+// Iterators other than Identities yield in name order.
 type Snapshot struct {
 	index         uint64
 	lastIDs       [kindCount]uint32
@@ -85,6 +85,17 @@ func (s *Snapshot) Identity(id ids.Identity) (Identity, bool) {
 // IdentityByName looks up an identity by name.
 func (s *Snapshot) IdentityByName(name string) (Identity, bool) {
 	return s.identities.findIdentity(s.identities.findID(name))
+}
+
+// Identities yields every identity in ID order, which is the order in memory.
+func (s *Snapshot) Identities() iter.Seq[Identity] {
+	return func(yield func(Identity) bool) {
+		for id := range s.identities.allIDs() {
+			if identity, _ := s.identities.findIdentity(id); !yield(identity) {
+				return
+			}
+		}
+	}
 }
 
 // Service looks up a service by ID.

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/controller/console"
+	"github.com/wirrin-logistics/holdfast/internal/controller/console/proxy"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func (a *application) newConsoleCommand() *cobra.Command {
+	var listenAddress string
+	command := &cobra.Command{
+		Use: "console", Short: "Serve the web console to a browser on this machine", Args: cobra.NoArgs,
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+			return ignoreInterrupt(ctx, a.serveConsole(ctx, api, listenAddress))
+		}),
+	}
+	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:0", "listen on this loopback `IP:PORT`")
+	return command
+}
+
+func (a *application) serveConsole(ctx context.Context, api *client.Client, listenAddress string) error {
+	listener, err := proxy.Listen(listenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	// A non-admin gets the refusal and its exit code here, and no link.
+	if _, err := api.GetStatus(ctx); err != nil {
+		return err
+	}
+	handler := console.NewHandler(api, func(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
+		return api.GetStatus(ctx)
+	})
+	guard := proxy.NewGuard(handler, func(path string) {
+		url := "http://" + listener.Addr().String() + path
+		if err := a.writeSummary(map[string]string{"url": url}, "Console link (works once): %s", url); err != nil {
+			fmt.Fprintln(a.stderr, "holdfast: warning:", err)
+		}
+	})
+	server := &http.Server{Handler: guard, ReadTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	return server.Serve(listener)
+}

@@ -1,0 +1,93 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
+	c := startCluster(t, 1)
+	credentials, deviceFile := c.enroll(&apiv1.Identity{Name: "scanner"}), filepath.Join(t.TempDir(), "scanner.pem")
+	if err := credentials.Save(deviceFile); err != nil {
+		t.Fatal(err)
+	}
+	admin := c.newHTTPClient(c.files.AdminIdentity)
+	refusedClients := map[int]*http.Client{http.StatusUnauthorized: c.newHTTPClient(""), http.StatusForbidden: c.newHTTPClient(deviceFile)}
+	for path, expectedText := range map[string]string{
+		"": "<title>Holdfast", "main.js": "pollRoute", "data/status": `"c1"`, "data/history": `"c1"`, "data/network": `"c1"`,
+		"data/search?request=" + url.QueryEscape(`{"query": "scan"}`): `"scanner"`,
+	} {
+		address := c.formatURL("/console/" + path)
+		if result := sendHTTP(t, admin, address, nil); result.statusCode != http.StatusOK || !strings.Contains(result.body, expectedText) {
+			t.Errorf("admin gets %q: %+v, expected text %s", path, result, expectedText)
+		}
+		for expectedStatus, caller := range refusedClients {
+			if result := sendHTTP(t, caller, address, nil); result.statusCode != expectedStatus {
+				t.Errorf("non-admin gets %q: %+v, expected status %d", path, result, expectedStatus)
+			}
+		}
+	}
+	for path, expectedStatus := range map[string]int{"absent.js": http.StatusNotFound, "data/search": http.StatusBadRequest, "data/network?request=x": http.StatusBadRequest} {
+		if result := sendHTTP(t, admin, c.formatURL("/console/"+path), nil); result.statusCode != expectedStatus {
+			t.Errorf("admin gets %q: %+v, expected status %d", path, result, expectedStatus)
+		}
+	}
+	page, err := admin.Get(c.formatURL("/console/"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer page.Body.Close()
+	if policy := page.Header.Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") {
+		t.Errorf("Content-Security-Policy = %q, expected a default of 'none' and no unsafe source", policy)
+	}
+
+	device := c.connect(credentials)
+	requireCode(t, "history", discard(device.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})), apierror.PermissionDenied)
+	requireCode(t, "network", discard(device.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{})), apierror.PermissionDenied)
+	requireCode(t, "search", discard(device.Search(t.Context(), &apiv1.SearchRequest{Query: "a"})), apierror.PermissionDenied)
+}
+
+func TestConsoleFollowsLeaseTableWithoutQuorum(t *testing.T) {
+	c := newCluster(t, 3, bootstrap.Plan{SessionTTL: store.MinLimit, MaxIsolation: store.MinLimit})
+	c.startAll()
+	c.startNetwork()
+	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}), 2)
+	readHistories := func() []*apiv1.ControllerHistory {
+		return must(c.admin.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})).Histories
+	}
+	waitUntil(t, "all controllers report a sample", func() bool {
+		return len(slices.DeleteFunc(readHistories(), func(history *apiv1.ControllerHistory) bool { return len(history.Samples) == 0 })) == 3
+	})
+	retryTransient(t, func(ctx context.Context) (*apiv1.LoginResponse, error) {
+		return device.Login(ctx, "")
+	})
+	c.loseQuorum(0, 1)
+
+	network := must(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
+	if network.Controller != "c3" || network.Regions[0].OnlineEdgeCount != 1 || network.OfflineServiceCount != 1 {
+		t.Errorf("network = %v, expected c3 to report one online edge router and one offline service", network)
+	}
+	search := &apiv1.SearchRequest{Query: "echo"}
+	if groups := must(c.admin.Search(t.Context(), search)).Groups; groups[1].MatchCount != 1 {
+		t.Errorf("groups = %v, expected one service", groups)
+	}
+
+	waitUntil(t, "search is refused", func() bool { return errors.Is(discard(c.admin.Search(t.Context(), search)), apierror.LeaseExpired) })
+	requireCode(t, "network", discard(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{})), apierror.LeaseExpired)
+	samples := readHistories()[0].Samples
+	hasLogin := slices.ContainsFunc(samples, func(sample *apiv1.HistorySample) bool { return sample.Login.SuccessesPerSecond > 0 })
+	if !hasLogin || samples[len(samples)-1].Quorum {
+		t.Errorf("samples = %v, expected a login, and no quorum in the last", samples)
+	}
+}
