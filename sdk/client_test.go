@@ -37,6 +37,20 @@ func TestServicesFollowPolicy(t *testing.T) {
 	expectView(c.apply(store.Put(policy)))
 }
 
+// TestFirstViewComesWithTheLogin stops the controller before the login returns.
+func TestFirstViewComesWithTheLogin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	device := c.newClient("device", sdk.WithLoginObserver(func(login sdk.Login) {
+		if login.Err == nil {
+			c.stopController()
+		}
+	}))
+	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 {
+		t.Errorf("view=%+v error=%v, expected one service", view, err)
+	}
+}
+
 func TestSessionIsRefreshedBeforeExpiry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{sessionTTL: 5 * time.Second})

@@ -31,8 +31,7 @@ type connection struct {
 	client     *Client
 	routerName string
 	routerID   ids.Router
-	// certificate is the leaf that the router saw.
-	certificate       []byte
+	// certificateExpiry belongs to the certificate that the router saw.
 	certificateExpiry time.Time
 	frames            *wire.Conn
 	// retired is closed when new dials and requests must use another connection.

@@ -167,7 +167,6 @@ func (c *Client) dialRouter(router pki.RouterAddress) (*connection, error) {
 		client:            c,
 		routerName:        router.Name,
 		routerID:          ids.Router(peer.ID),
-		certificate:       credentials.Chain[0],
 		certificateExpiry: expiry,
 		frames:            frames,
 		retired:           make(chan struct{}),

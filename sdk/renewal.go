@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 )
 
 const (
-	renewalRetryInterval = time.Minute
+	renewalRetryInterval = 10 * time.Second
 	// A connection that presented a superseded certificate is replaced at a
 	// random time within reconnectWindow before that certificate expires.
 	reconnectWindow = 24 * time.Hour
@@ -31,27 +30,25 @@ type renewal struct {
 // checkExpiry renews by cluster time, because a host may be unable to log in.
 func (r *renewal) checkExpiry(through *connection, clusterTime time.Time) {
 	remaining := through.certificateExpiry.Sub(clusterTime)
-	switch {
-	case remaining > pki.RenewalWindow:
-	case r.holdsCurrentCertificate(through):
-		r.start(through)
-	case remaining < drawDuration(reconnectWindow, 0.5, 1):
+	if remaining >= pki.RenewalWindow {
+		return
+	}
+	if !r.startIfDue(through, clusterTime, 0) && remaining < drawDuration(reconnectWindow, 0.5, 1) {
 		through.frames.Close()
 	}
 }
 
-func (r *renewal) holdsCurrentCertificate(through *connection) bool {
-	return bytes.Equal(through.certificate, r.client.credentials.Load().Chain[0])
-}
-
-// start renews in the background. A router reports the certificate that it saw,
-// so a connection that predates the last renewal is ignored.
-func (r *renewal) start(through *connection) {
+// startIfDue reports whether the present certificate is due, and then renews it
+// in the background. That certificate can be newer than the one of through.
+func (r *renewal) startIfDue(through *connection, clusterTime time.Time, renewBeforeMs int64) bool {
+	if _, expiry, err := r.client.credentials.Load().ReadValidity(); err == nil && !pki.IsRenewalDue(expiry, clusterTime, renewBeforeMs) {
+		return false
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := clock.ReadProcessClock()
-	if !r.holdsCurrentCertificate(through) || (r.nextAttempt != 0 && now < r.nextAttempt) {
-		return
+	if r.nextAttempt != 0 && now < r.nextAttempt {
+		return true
 	}
 	r.nextAttempt = now.Add(drawDuration(renewalRetryInterval, 0.5, 1))
 	go func() {
@@ -62,6 +59,7 @@ func (r *renewal) start(through *connection) {
 			r.client.options.logger.Warn("certificate renewal failed", "error", err)
 		}
 	}()
+	return true
 }
 
 func (r *renewal) renew(through *connection) error {

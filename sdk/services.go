@@ -38,6 +38,15 @@ type cachedView struct {
 // returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
 	err := c.retry(ctx, func() error {
+		if c.loadView().digest == nil && c.session.loadToken() == "" {
+			reply, err := c.session.logInWithView(ctx)
+			if err != nil {
+				return err
+			}
+			if reply != nil {
+				return c.storeView(reply, cachedView{})
+			}
+		}
 		return c.session.useToken(ctx, func(through *connection, sessionToken string) error {
 			return c.updateView(ctx, through, sessionToken)
 		})
@@ -73,9 +82,13 @@ func (c *Client) updateView(ctx context.Context, through *connection, sessionTok
 	if err != nil {
 		return err
 	}
-	reply := message.GetLookup()
+	return c.storeView(message.GetLookup(), held)
+}
+
+// storeView applies the reply to a request that named held, unless the cache is newer.
+func (c *Client) storeView(reply *wirev1.LookupReply, held cachedView) error {
 	if len(reply.GetDigest()) == 0 {
-		return apierror.New(apierror.Internal, "router %q answered a lookup with no digest", through.routerName)
+		return apierror.New(apierror.Internal, "the view at index=%d has no digest", reply.GetIndex())
 	}
 	received := cachedView{index: reply.Index, digest: reply.Digest, encoded: held.encoded}
 	if !bytes.Equal(reply.Digest, held.digest) {

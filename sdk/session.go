@@ -58,13 +58,34 @@ func (s *session) keepInBackground() {
 
 // getToken makes at most one login attempt, which concurrent callers share.
 func (s *session) getToken(ctx context.Context) (string, error) {
-	s.mutex.Lock()
-	current, expiry := s.token, s.expiry
-	s.mutex.Unlock()
-	if current != "" && (clock.System{}).Now() < expiry {
+	if current := s.loadToken(); current != "" {
 		return current, nil
 	}
 	return s.login.start(s.logIn).wait(ctx)
+}
+
+// loadToken returns "" if there is no valid token.
+func (s *session) loadToken() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if (clock.System{}).Now() >= s.expiry {
+		return ""
+	}
+	return s.token
+}
+
+// logInWithView returns the view that comes with a new login, or nil if a login
+// was already in progress.
+func (s *session) logInWithView(ctx context.Context) (*wirev1.LookupReply, error) {
+	var reply *wirev1.LoginReply
+	_, err := s.login.start(func() (sessionToken string, err error) {
+		reply, err = s.attemptLogin(true)
+		return reply.GetToken(), err
+	}).wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return reply.GetView(), nil
 }
 
 // discardIfRefused forgets sessionToken if err says that the controller cannot
@@ -97,8 +118,13 @@ func (s *session) useToken(ctx context.Context, operation func(through *connecti
 }
 
 func (s *session) logIn() (string, error) {
+	reply, err := s.attemptLogin(false)
+	return reply.GetToken(), err
+}
+
+func (s *session) attemptLogin(withView bool) (*wirev1.LoginReply, error) {
 	start := clock.System{}.Now()
-	reply, err := s.requestLogin()
+	reply, err := s.requestLogin(withView)
 	lifetime := time.Duration(reply.GetLifetimeMs()) * time.Millisecond
 	elapsed := clock.System{}.Now().Sub(start)
 	if observer := s.client.options.onLogin; observer != nil {
@@ -113,11 +139,11 @@ func (s *session) logIn() (string, error) {
 		} else if s.persistent {
 			s.scheduleRefresh(drawDuration(persistentRetryDelay, 0.5, 1))
 		}
-		return "", err
+		return nil, err
 	}
 	s.token, s.expiry, s.lifetime = reply.Token, now.Add(lifetime-lifetime/100), lifetime
 	s.scheduleRefresh(computeRefreshDelay(reply))
-	return reply.Token, nil
+	return reply, nil
 }
 
 // computeRefreshDelay returns 50 to 80% of the token's lifetime. If the issuer
@@ -153,23 +179,23 @@ func (s *session) stopRefresh() {
 	}
 }
 
-func (s *session) requestLogin() (*wirev1.LoginReply, error) {
+func (s *session) requestLogin(withView bool) (*wirev1.LoginReply, error) {
 	ctx := s.client.lifetime
-	var idToken string
+	request := &wirev1.LoginRequest{WithView: withView}
 	if source := s.client.options.idTokenSource; source != nil {
 		var err error
-		if idToken, err = source(ctx); err != nil {
+		if request.IdToken, err = source(ctx); err != nil {
 			return nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err)
 		}
 	}
 	var reply *wirev1.LoginReply
 	err := s.client.ingress.useConnection(ctx, func(through *connection) (err error) {
-		if reply, err = s.sendLogin(through, idToken, maxBeaconAge); isProofRefusal(err) {
+		if reply, err = s.sendLogin(through, request, maxBeaconAge); isProofRefusal(err) {
 			// The cached beacon may be the cause.
-			reply, err = s.sendLogin(through, idToken, 0)
+			reply, err = s.sendLogin(through, request, 0)
 		}
 		if reply.GetRenewCertificate() {
-			s.client.renewal.start(through)
+			s.client.renewal.startIfDue(through, time.UnixMilli(request.Beacon.TimeMs), reply.RenewBeforeMs)
 		}
 		return err
 	})
@@ -181,17 +207,14 @@ func isProofRefusal(err error) bool {
 	return errors.Is(err, apierror.Unauthenticated) || errors.Is(err, apierror.UnknownKey)
 }
 
-func (s *session) sendLogin(through *connection, idToken string, beaconAge time.Duration) (*wirev1.LoginReply, error) {
+func (s *session) sendLogin(through *connection, request *wirev1.LoginRequest, beaconAge time.Duration) (*wirev1.LoginReply, error) {
 	ctx, credentials := s.client.lifetime, s.client.credentials.Load()
 	beacon, err := through.getBeacon(ctx, beaconAge)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := through.request(ctx, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: &wirev1.LoginRequest{
-		Beacon:    beacon,
-		Signature: token.SignLogin(credentials.Key, credentials.ClusterID, through.routerID, beacon),
-		IdToken:   idToken,
-	}}}, through.retired)
+	request.Beacon, request.Signature = beacon, token.SignLogin(credentials.Key, credentials.ClusterID, through.routerID, beacon)
+	reply, err := through.request(ctx, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: request}}, through.retired)
 	if err != nil {
 		return nil, err
 	}

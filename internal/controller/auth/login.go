@@ -29,7 +29,11 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if !token.VerifyLogin(request.Device.PublicKey, a.clusterID, routerID, request.Beacon, request.Signature) {
 		return nil, state.NewError(apierror.Unauthenticated, "the login signature of identity %q is invalid", identity.Name)
 	}
-	return a.issueSession(state, &identity, request.Device, request.IdToken)
+	reply, err := a.issueSession(state, &identity, request.Device, request.IdToken)
+	if err == nil && request.WithView {
+		reply.View = state.readView(&identity, nil)
+	}
+	return reply, err
 }
 
 // LoginWithCertificate issues a session to a device whose TLS handshake with
@@ -79,6 +83,7 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, device 
 		Index:            session.Index,
 		LeaseAgeMs:       uint32(state.Status.Age.Milliseconds()),
 		LeaseLimitMs:     uint32(limits.LoginLimit().Milliseconds()),
+		RenewBeforeMs:    state.Snapshot.Settings().GetRenewBeforeMs(),
 		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(device.CertificateExpiryMs), now, state.Snapshot.Settings().GetRenewBeforeMs()),
 	}, nil
 }

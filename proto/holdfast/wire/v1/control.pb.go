@@ -1557,7 +1557,9 @@ type LoginRequest struct {
 	// The device's signature over cluster ID, router ID and beacon.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// An OIDC ID token, for a staff identity.
-	IdToken       string `protobuf:"bytes,4,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	IdToken string `protobuf:"bytes,4,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	// Asks for LoginReply.view, which saves a cold device a lookup.
+	WithView      bool `protobuf:"varint,5,opt,name=with_view,json=withView,proto3" json:"with_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1622,13 @@ func (x *LoginRequest) GetIdToken() string {
 	return ""
 }
 
+func (x *LoginRequest) GetWithView() bool {
+	if x != nil {
+		return x.WithView
+	}
+	return false
+}
+
 type LoginReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -1631,8 +1640,13 @@ type LoginReply struct {
 	LeaseLimitMs uint32 `protobuf:"varint,5,opt,name=lease_limit_ms,json=leaseLimitMs,proto3" json:"lease_limit_ms,omitempty"`
 	// Whether the device should renew its certificate.
 	RenewCertificate bool `protobuf:"varint,6,opt,name=renew_certificate,json=renewCertificate,proto3" json:"renew_certificate,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A device discards it if it holds a view with a greater index.
+	View *LookupReply `protobuf:"bytes,7,opt,name=view,proto3" json:"view,omitempty"`
+	// As in RouterConfig. renew_certificate describes the certificate of the
+	// connection, which the device may have replaced since.
+	RenewBeforeMs int64 `protobuf:"varint,8,opt,name=renew_before_ms,json=renewBeforeMs,proto3" json:"renew_before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoginReply) Reset() {
@@ -1705,6 +1719,20 @@ func (x *LoginReply) GetRenewCertificate() bool {
 		return x.RenewCertificate
 	}
 	return false
+}
+
+func (x *LoginReply) GetView() *LookupReply {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *LoginReply) GetRenewBeforeMs() int64 {
+	if x != nil {
+		return x.RenewBeforeMs
+	}
+	return 0
 }
 
 type LookupRequest struct {
@@ -3337,12 +3365,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"identityId\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x122\n" +
-	"\x15certificate_expiry_ms\x18\x03 \x01(\x03R\x13certificateExpiryMs\"\xab\x01\n" +
+	"\x15certificate_expiry_ms\x18\x03 \x01(\x03R\x13certificateExpiryMs\"\xc8\x01\n" +
 	"\fLoginRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x120\n" +
 	"\x06beacon\x18\x02 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x19\n" +
-	"\bid_token\x18\x04 \x01(\tR\aidToken\"\xce\x01\n" +
+	"\bid_token\x18\x04 \x01(\tR\aidToken\x12\x1b\n" +
+	"\twith_view\x18\x05 \x01(\bR\bwithView\"\xa9\x02\n" +
 	"\n" +
 	"LoginReply\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1f\n" +
@@ -3352,7 +3381,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
 	"leaseAgeMs\x12$\n" +
 	"\x0elease_limit_ms\x18\x05 \x01(\rR\fleaseLimitMs\x12+\n" +
-	"\x11renew_certificate\x18\x06 \x01(\bR\x10renewCertificate\"\x8c\x01\n" +
+	"\x11renew_certificate\x18\x06 \x01(\bR\x10renewCertificate\x121\n" +
+	"\x04view\x18\a \x01(\v2\x1d.holdfast.wire.v1.LookupReplyR\x04view\x12&\n" +
+	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\"\x8c\x01\n" +
 	"\rLookupRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
@@ -3558,27 +3589,28 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	12, // 38: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
 	13, // 39: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
 	46, // 40: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	13, // 41: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	19, // 42: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	13, // 43: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	21, // 44: holdfast.wire.v1.DialRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	13, // 45: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	25, // 46: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	26, // 47: holdfast.wire.v1.DelegateRequest.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	33, // 48: holdfast.wire.v1.DelegateReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	30, // 49: holdfast.wire.v1.RerouteRequest.circuits:type_name -> holdfast.wire.v1.Reroute
-	21, // 50: holdfast.wire.v1.RerouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	26, // 51: holdfast.wire.v1.Reroute.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	33, // 52: holdfast.wire.v1.RerouteReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	32, // 53: holdfast.wire.v1.Revoke.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
-	32, // 54: holdfast.wire.v1.Release.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
-	25, // 55: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	13, // 56: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	17, // 41: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	13, // 42: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	19, // 43: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	13, // 44: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	21, // 45: holdfast.wire.v1.DialRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	13, // 46: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	25, // 47: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	26, // 48: holdfast.wire.v1.DelegateRequest.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	33, // 49: holdfast.wire.v1.DelegateReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	30, // 50: holdfast.wire.v1.RerouteRequest.circuits:type_name -> holdfast.wire.v1.Reroute
+	21, // 51: holdfast.wire.v1.RerouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	26, // 52: holdfast.wire.v1.Reroute.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	33, // 53: holdfast.wire.v1.RerouteReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	32, // 54: holdfast.wire.v1.Revoke.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
+	32, // 55: holdfast.wire.v1.Release.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
+	25, // 56: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	13, // 57: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

@@ -652,6 +652,7 @@ func (m *LoginRequest) CloneVT() *LoginRequest {
 	r.Device = m.Device.CloneVT()
 	r.Beacon = m.Beacon.CloneVT()
 	r.IdToken = m.IdToken
+	r.WithView = m.WithView
 	if rhs := m.Signature; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -679,6 +680,8 @@ func (m *LoginReply) CloneVT() *LoginReply {
 	r.LeaseAgeMs = m.LeaseAgeMs
 	r.LeaseLimitMs = m.LeaseLimitMs
 	r.RenewCertificate = m.RenewCertificate
+	r.View = m.View.CloneVT()
+	r.RenewBeforeMs = m.RenewBeforeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2549,6 +2552,9 @@ func (this *LoginRequest) EqualVT(that *LoginRequest) bool {
 	if this.IdToken != that.IdToken {
 		return false
 	}
+	if this.WithView != that.WithView {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2581,6 +2587,12 @@ func (this *LoginReply) EqualVT(that *LoginReply) bool {
 		return false
 	}
 	if this.RenewCertificate != that.RenewCertificate {
+		return false
+	}
+	if !this.View.EqualVT(that.View) {
+		return false
+	}
+	if this.RenewBeforeMs != that.RenewBeforeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5037,6 +5049,16 @@ func (m *LoginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithView {
+		i--
+		if m.WithView {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.IdToken) > 0 {
 		i -= len(m.IdToken)
 		copy(dAtA[i:], m.IdToken)
@@ -5103,6 +5125,21 @@ func (m *LoginReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RenewBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewBeforeMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.View != nil {
+		size, err := m.View.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.RenewCertificate {
 		i--
@@ -7342,6 +7379,9 @@ func (m *LoginRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WithView {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7370,6 +7410,13 @@ func (m *LoginReply) SizeVT() (n int) {
 	}
 	if m.RenewCertificate {
 		n += 2
+	}
+	if m.View != nil {
+		l = m.View.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RenewBeforeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewBeforeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11674,6 +11721,26 @@ func (m *LoginRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.IdToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithView", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithView = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11861,6 +11928,61 @@ func (m *LoginReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RenewCertificate = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field View", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.View == nil {
+				m.View = &LookupReply{}
+			}
+			if err := m.View.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewBeforeMs", wireType)
+			}
+			m.RenewBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewBeforeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
