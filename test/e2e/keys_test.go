@@ -51,7 +51,7 @@ func TestCARotation(t *testing.T) {
 	newRoot, err := pki.LoadRoot(newRootKey)
 	requireNoError(t, err)
 	for _, path := range renewingFiles {
-		// A renewal that precedes the controller's switch of roots is repeated within a minute.
+		// A renewal that precedes the controller's switch of roots is refused, and repeated within a minute.
 		waitUntil(t, time.Minute+convergenceTimeout, path+" is under the new root", func() error {
 			credentials, err := pki.LoadCredentials(path)
 			if err == nil {
