@@ -76,7 +76,9 @@ func (c *Core) startRaft() {
 }
 
 func (c *Core) stopRaft() {
-	c.raft, c.catchUp.snapshots, c.renewal.rounds = nil, nil, nil
+	c.raft, c.catchUp.snapshots = nil, nil
+	// A later cluster epoch may never reach the term that an unapplied round waits for.
+	c.renewal.rounds, c.renewal.unapplied = nil, nil
 	c.election.leader, c.election.isLeader = 0, false
 }
 

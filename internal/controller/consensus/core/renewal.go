@@ -146,7 +146,7 @@ func (c *Core) renewLease() {
 	for count < len(renewal.unapplied) && c.hasApplied(renewal.unapplied[count].required) {
 		count++
 	}
-	if count == 0 || c.raft == nil {
+	if count == 0 {
 		return
 	}
 	latest := renewal.unapplied[count-1]

@@ -160,7 +160,9 @@ func (w *world) rollBackDisk(target *machine, duration time.Duration) {
 	old := target.oldDisk.readCounter()
 	witnessed := compareCounters(w.router.counters[target.id], old) > 0
 	if !w.profile.routerKeepsCounter {
-		witnessed = !slices.ContainsFunc(w.machines, func(other *machine) bool {
+		// A copy from a recovery's sole voter waits for no peer, so only a router is sure to be heard.
+		wasSoleVoter := old.ClusterEpoch > 0 && old.RaftId>>32 == 1
+		witnessed = !wasSoleVoter && !slices.ContainsFunc(w.machines, func(other *machine) bool {
 			return other != target && !slices.ContainsFunc(other.disk.log.GetMetadata().GetWitnessed(), func(heard *wirev1.DiskCounter) bool {
 				return heard.ControllerId == uint32(target.id) && compareCounters(heard, old) > 0
 			})

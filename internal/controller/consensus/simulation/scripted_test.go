@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// An idle cluster writes only renewals, so no checkpoint ever replaces its log file.
+func TestIdleLogIsReplaced(t *testing.T) {
+	w := newWorld(1, nil)
+	w.machines, w.profile.diskLatency = w.machines[:1], time.Millisecond
+	m := w.machines[0]
+	m.bootstrap()
+	m.start()
+	w.advance(time.Minute)
+	base := m.disk.log.Base
+	w.advance(4 * time.Hour)
+	if m.disk.log.Base == base || !m.process.readLease().Quorum {
+		t.Errorf("the log was not replaced within 4 hours: lease = %+v", m.process.readLease())
+	}
+}
+
+// startThreeMembers returns a world with no faults, whose first member leads.
+func startThreeMembers() *world {
+	w := newWorld(1, nil)
+	w.machines, w.profile.diskLatency = w.machines[:3], time.Millisecond
+	for _, m := range w.machines {
+		m.bootstrap()
+		m.start()
+	}
+	w.advance(3 * time.Second)
+	w.transferLeaderTo(w.machines[0])
+	return w
+}
+
+func (w *world) transferLeaderTo(m *machine) {
+	m.process.deliver(func() { m.process.core.TransferLeader(m.id) })
+	w.advance(time.Second)
+}
+
+// The new epoch continues from the term of the survivor's log, which can be below that of its last ReadIndex.
+func TestLeaseRenewsAfterRecoveryFromLaggingLog(t *testing.T) {
+	w := startThreeMembers()
+	survivor := w.machines[2]
+	survivor.fullUntil = w.now + 10*time.Second
+	w.advance(2 * time.Second)
+	for i := range 4 {
+		w.transferLeaderTo(w.machines[(i+1)%2])
+	}
+	w.recoverSurvivors(survivor, 0)
+	w.advance(20 * time.Second)
+	if status := survivor.process.readLease(); w.counts["recovery"] != 1 || !status.Quorum {
+		t.Errorf("recoveryCount = %d, lease = %+v, expected one recovery and quorum", w.counts["recovery"], status)
+	}
+}
+
+func TestEpochIsWithheldUntilDurable(t *testing.T) {
+	w := startThreeMembers()
+	survivor := w.machines[2]
+	w.recoverSurvivors(survivor, 0)
+	w.advance(500 * time.Millisecond)
+	survivor.stalledUntil = w.now + 10*time.Second
+	w.advance(5 * time.Second)
+	if epoch := survivor.process.core.Epoch(); survivor.process.batch.GetMetadata().GetEpoch() == nil || epoch != nil {
+		t.Errorf("epoch = %v while batch %v is in flight, expected nil and a new epoch", epoch, survivor.process.batch)
+	}
+	w.advance(6 * time.Second)
+	if number := survivor.process.core.Epoch().GetNumber(); number != 1 {
+		t.Errorf("epoch number = %d after the write, expected 1", number)
+	}
+}
