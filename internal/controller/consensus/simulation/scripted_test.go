@@ -8,7 +8,7 @@ import (
 // An idle cluster writes only renewals, so no checkpoint ever replaces its log file.
 func TestIdleLogIsReplaced(t *testing.T) {
 	w := newWorld(1, nil)
-	w.machines, w.profile.diskLatency = w.machines[:1], time.Millisecond
+	w.machines, w.profile = w.machines[:1], profile{checkpointSize: 1 << 20, diskLatency: time.Millisecond}
 	m := w.machines[0]
 	m.bootstrap()
 	m.start()
@@ -23,7 +23,7 @@ func TestIdleLogIsReplaced(t *testing.T) {
 // startThreeMembers returns a world with no faults, whose first member leads.
 func startThreeMembers() *world {
 	w := newWorld(1, nil)
-	w.machines, w.profile.diskLatency = w.machines[:3], time.Millisecond
+	w.machines, w.profile = w.machines[:3], profile{checkpointSize: 1 << 20, diskLatency: time.Millisecond}
 	for _, m := range w.machines {
 		m.bootstrap()
 		m.start()
