@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,8 +18,8 @@ import (
 )
 
 // startScriptedRouter returns a client of a router that grants the ID token
-// "staff" and passes lookups and opens to answer. A nil answer disconnects.
-func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev1.EdgeMessage) *sdk.Client {
+// "staff" and passes other logins, lookups and opens to answer. A nil answer disconnects.
+func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev1.EdgeMessage, options ...sdk.Option) *sdk.Client {
 	now := time.Now()
 	root, err := pki.NewRoot(now)
 	requireNoError(t, err)
@@ -41,12 +42,10 @@ func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev
 				return
 			}
 			switch {
-			case request.GetLookup() != nil || request.GetOpen() != nil:
-				reply = answer(request)
 			case request.GetLogin().GetIdToken() == "staff":
 				reply = &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Login{Login: &wirev1.LoginReply{Token: "token", LifetimeMs: 600_000}}}
-			case request.GetLogin() != nil:
-				reply = newErrorMessage(apierror.Unauthenticated)
+			case request.GetLogin() != nil || request.GetLookup() != nil || request.GetOpen() != nil:
+				reply = answer(request)
 			default:
 				reply = &wirev1.EdgeMessage{Body: welcome}
 			}
@@ -56,10 +55,12 @@ func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev
 		}
 	})
 	device.Routers = []pki.RouterAddress{{Name: "edge", Address: listener.Addr().String()}}
-	client := sdk.New(device, sdk.WithIDTokenSource(func(context.Context) (string, error) { return "staff", nil }))
+	client := sdk.New(device, options...)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
 }
+
+var asStaff = sdk.WithIDTokenSource(func(context.Context) (string, error) { return "staff", nil })
 
 func newErrorMessage(code apierror.Code) *wirev1.EdgeMessage {
 	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: apierror.ToProto(code)}}
@@ -76,7 +77,7 @@ func TestViewIndexNeverFalls(t *testing.T) {
 	client := startScriptedRouter(t, func(request *wirev1.DeviceMessage) *wirev1.EdgeMessage {
 		requests <- request.GetLookup()
 		return <-replies
-	})
+	}, asStaff)
 	for index, reply := range []*wirev1.EdgeMessage{newView(20, "new"), newErrorMessage(apierror.StaleReplica), newView(10, "old")} {
 		replies <- reply
 		view, err := client.Services(t.Context())
@@ -98,8 +99,19 @@ func TestLeaseExpiredIsRetriedBriefly(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	if _, err := client.Services(ctx); !errors.Is(err, sdk.ErrLeaseExpired) || ctx.Err() != nil || requestCount.Load() < 2 {
-		t.Errorf("error=%v after %d requests, expected ErrLeaseExpired after retries and before the deadline", err, requestCount.Load())
+	start := time.Now()
+	var dials sync.WaitGroup
+	for range 50 {
+		dials.Go(func() {
+			if _, err := client.Dial(ctx, "echo"); !errors.Is(err, sdk.ErrLeaseExpired) || ctx.Err() != nil {
+				t.Errorf("error=%v, expected ErrLeaseExpired before the deadline", err)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
+	dials.Wait()
+	if count, limit := requestCount.Load(), 2+int64(2*time.Since(start).Seconds()); count < 2 || count > limit {
+		t.Errorf("login_count=%d, expected 2 to %d", count, limit)
 	}
 }
 
@@ -111,7 +123,7 @@ func TestDisconnectBeforeRouteLeavesOutcomeUnknown(t *testing.T) {
 		}
 		refusal := &wirev1.CloseChannel{Channel: request.GetOpen().Channel, Error: apierror.ToProto(apierror.Overloaded)}
 		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Close{Close: refusal}}
-	})
+	}, asStaff)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	if _, err := client.DialEarly(ctx, "echo", []byte("pay once")); !errors.Is(err, sdk.ErrOutcomeUnknown) || len(opens) != 2 {

@@ -18,7 +18,8 @@ const (
 	maxRetryDelay = 2 * time.Second
 	// leaseRetryTime covers a rebooted controller, which reports LEASE_EXPIRED
 	// until it has learned the age of its state.
-	leaseRetryTime = 2 * time.Second
+	leaseRetryTime  = 2 * time.Second
+	leaseRetryDelay = 500 * time.Millisecond
 )
 
 // drawDuration returns a uniform duration between the fractions low and high of duration.
@@ -45,6 +46,9 @@ func (b *backoff) computeDelay(cause error) time.Duration {
 	delay = drawDuration(delay, 0.5, 1.5)
 	if coded, ok := errors.AsType[*apierror.Error](cause); ok {
 		delay = max(delay, drawDuration(coded.RetryAfter, 1, 1.5))
+	}
+	if errors.Is(cause, ErrLeaseExpired) {
+		delay = max(delay, drawDuration(leaseRetryDelay, 1, 1.2))
 	}
 	b.waited += delay
 	b.lastError = cause

@@ -32,6 +32,10 @@ type session struct {
 	expiry   clock.Instant
 	lifetime time.Duration
 	refresh  *time.Timer
+	// leaseError answers every login until leaseErrorExpiry, so that the rate of
+	// refused logins does not grow with the rate of dials.
+	leaseError       error
+	leaseErrorExpiry clock.Instant
 	// persistent keeps logging in even after the token has expired.
 	persistent bool
 }
@@ -60,6 +64,12 @@ func (s *session) keepInBackground() {
 func (s *session) getToken(ctx context.Context) (string, error) {
 	if current := s.loadToken(); current != "" {
 		return current, nil
+	}
+	s.mutex.Lock()
+	leaseError, expiry := s.leaseError, s.leaseErrorExpiry
+	s.mutex.Unlock()
+	if (clock.System{}).Now() < expiry {
+		return "", leaseError
 	}
 	return s.login.start(s.logIn).wait(ctx)
 }
@@ -133,6 +143,9 @@ func (s *session) attemptLogin(withView bool) (*wirev1.LoginReply, error) {
 	now := clock.System{}.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if errors.Is(err, ErrLeaseExpired) {
+		s.leaseError, s.leaseErrorExpiry = err, now.Add(leaseRetryDelay)
+	}
 	if err != nil {
 		if now < s.expiry {
 			s.scheduleRefresh(drawDuration(s.lifetime, 0.01, 0.04))
