@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -138,6 +139,15 @@ func benchmarkReads(b *testing.B, snapshot *Snapshot, random *rand.Rand) {
 	b.Run("CanDial", func(b *testing.B) {
 		for b.Loop() {
 			snapshot.CanDial(drawIdentity(), ids.Service(1+random.IntN(benchmarkServiceCount)))
+		}
+	})
+	b.Run("First1000ViewsAfterEdit", func(b *testing.B) {
+		for b.Loop() {
+			edited := *snapshot
+			edited.views = &policy.ViewCache{}
+			for range 1000 {
+				edited.View(drawIdentity())
+			}
 		}
 	})
 	b.Run("View", func(b *testing.B) {

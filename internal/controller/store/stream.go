@@ -2,12 +2,15 @@ package store
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -22,6 +25,8 @@ const (
 	streamMagic      = "holdfast-store\x00\x01"
 	streamBufferSize = 256 << 10
 	maxFrameSize     = 64 << 20
+
+	decodedBatchLength, decodedBatchCount = 512, 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -83,6 +88,30 @@ func (r *frameReader) readMessage(value message) error {
 	return value.UnmarshalVT(r.buffer[:size])
 }
 
+// readObjects sends objectCount valid objects to batches.
+func (r *frameReader) readObjects(ctx context.Context, objectCount uint64, batches chan<- []*apiv1.Object) error {
+	for ordinal := uint64(0); ordinal < objectCount; {
+		batch := make([]*apiv1.Object, min(decodedBatchLength, objectCount-ordinal))
+		for offset := range batch {
+			ordinal++
+			batch[offset] = &apiv1.Object{}
+			err := r.readMessage(batch[offset])
+			if err == nil {
+				err = ValidateObject(batch[offset])
+			}
+			if err != nil {
+				return fmt.Errorf("read snapshot object %d of %d: %w", ordinal, objectCount, err)
+			}
+		}
+		select {
+		case batches <- batch:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // ReadSnapshot reads the output of WriteTo, which must extend to the end of reader.
 // It refuses a stream that is truncated or corrupt.
 func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
@@ -102,15 +131,25 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	snapshot.index, snapshot.accessVersion = header.Index, header.AccessVersion
 	copy(snapshot.lastIDs[:], header.LastIds)
 	copy(snapshot.versions[:], header.Versions)
-	for ordinal := range header.ObjectCount {
-		object := &apiv1.Object{}
-		err := frames.readMessage(object)
-		if err == nil {
-			err = snapshot.loadObject(owner, object)
+	// Decoding and validation overlap with insertion.
+	group, ctx := errgroup.WithContext(context.Background())
+	batches := make(chan []*apiv1.Object, decodedBatchCount)
+	group.Go(func() error {
+		defer close(batches)
+		return frames.readObjects(ctx, header.ObjectCount, batches)
+	})
+	group.Go(func() error {
+		for batch := range batches {
+			for _, object := range batch {
+				if err := snapshot.loadObject(owner, object); err != nil {
+					return fmt.Errorf("load snapshot object: %w", err)
+				}
+			}
 		}
-		if err != nil {
-			return nil, fmt.Errorf("read snapshot object %d of %d: %w", ordinal+1, header.ObjectCount, err)
-		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	if _, err := frames.reader.ReadByte(); err == nil {
 		return nil, errors.New("snapshot has data after its last object")
@@ -121,9 +160,6 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 }
 
 func (s *Snapshot) loadObject(owner persistent.Owner, object *apiv1.Object) error {
-	if err := ValidateObject(object); err != nil {
-		return err
-	}
 	kind, body := UnwrapObject(object)
 	table := s.findTable(kind)
 	if id := body.GetId(); id == 0 || id > s.lastIDs[kind] || table.findName(id) != "" || body.GetName() != ObjectName(object) || table.findID(body.GetName()) != 0 {

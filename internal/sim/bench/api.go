@@ -2,10 +2,12 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,8 @@ const (
 	// maxHTTPSDeviceCount bounds the certificates that set-up has to issue.
 	maxHTTPSDeviceCount = 20_000
 	writtenNamePrefix   = "written-"
+	// leaderConnectionCount keeps one HTTP/2 connection, which one goroutine serves, from limiting the write rate.
+	leaderConnectionCount = 8
 )
 
 // newCallStream runs each call on its own goroutine. call returns a check of its answer.
@@ -55,8 +59,10 @@ func newCallStream(call func(random uint64) (verify func() error, err error)) st
 
 // writer creates one identity in each transaction.
 type writer struct {
-	ctx        context.Context
-	admin      *client.Client
+	ctx   context.Context
+	admin *client.Client
+	// senders share the writes. admin holds the highest index that any of them has seen.
+	senders    []*client.Client
 	lastNumber atomic.Int64
 
 	mutex        sync.Mutex
@@ -64,12 +70,34 @@ type writer struct {
 }
 
 func newWriter(ctx context.Context, admin *client.Client) *writer {
-	return &writer{ctx: ctx, admin: admin}
+	return &writer{ctx: ctx, admin: admin, senders: []*client.Client{admin}}
+}
+
+// connectToLeader replaces the senders with clients of the leader, which close when the writer's context ends.
+func (w *writer) connectToLeader() error {
+	status, err := w.admin.GetStatus(w.ctx)
+	if err != nil {
+		return err
+	}
+	leaderIndex := slices.IndexFunc(status.Members, (*apiv1.MemberStatus).GetLeader)
+	if leaderIndex < 0 {
+		return errors.New("the cluster has no leader")
+	}
+	w.senders = make([]*client.Client, leaderConnectionCount)
+	for index := range w.senders {
+		sender, err := client.New(w.admin.Credentials(), client.Options{Controller: status.Members[leaderIndex].Address})
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(w.ctx, func() { _ = sender.Close() })
+		w.senders[index] = sender
+	}
+	return nil
 }
 
 // newStream with deletes also deletes an earlier identity each time, which makes the controller sweep its circuits.
 func (w *writer) newStream(deletes bool) stream {
-	return newCallStream(func(uint64) (func() error, error) {
+	return newCallStream(func(random uint64) (func() error, error) {
 		name := fmt.Sprint(writtenNamePrefix, w.lastNumber.Add(1))
 		transaction := store.Put(&apiv1.Identity{Name: name})
 		w.mutex.Lock()
@@ -78,7 +106,8 @@ func (w *writer) newStream(deletes bool) stream {
 		}
 		w.mutex.Unlock()
 		earlierIndex := w.admin.Index()
-		response, err := w.admin.Apply(w.ctx, &apiv1.ApplyRequest{Transaction: transaction})
+		response, err := w.senders[random%uint64(len(w.senders))].Apply(w.ctx, &apiv1.ApplyRequest{Transaction: transaction})
+		w.admin.ObserveIndex(response.GetIndex())
 		return func() error {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()

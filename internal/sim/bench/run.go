@@ -69,7 +69,12 @@ func (b *benchmark) measureHoldfast(ctx context.Context) (err error) {
 }
 
 func (b *benchmark) measureWrites(ctx context.Context) error {
+	ctx, disconnect := context.WithCancel(ctx)
+	defer disconnect()
 	writes := newWriter(ctx, b.cluster.admin)
+	if err := retry(ctx, writes.connectToLeader); err != nil {
+		return err
+	}
 	if err := b.measureController(ctx, load{measured: writes.newStream(false), initialRate: initialRates[kindWrite]}); err != nil {
 		return err
 	}
