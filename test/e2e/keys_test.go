@@ -51,8 +51,8 @@ func TestCARotation(t *testing.T) {
 	newRoot, err := pki.LoadRoot(newRootKey)
 	requireNoError(t, err)
 	for _, path := range renewingFiles {
-		// A renewal that precedes the controller's switch of roots is refused, and repeated within a minute.
-		waitUntil(t, time.Minute+convergenceTimeout, path+" is under the new root", func() error {
+		// A renewal that precedes the controller's switch of roots is refused and repeated.
+		waitUntil(t, 2*convergenceTimeout, path+" is under the new root", func() error {
 			credentials, err := pki.LoadCredentials(path)
 			if err == nil {
 				_, err = credentials.WithChain(credentials.Chain, [][]byte{newRoot.Certificate})
