@@ -32,7 +32,7 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 		return DialGrant{}, err
 	}
 	// A missing service and a forbidden one get the same answer, so that a device cannot list names.
-	service := state.Snapshot.ServiceByName(request.Service)
+	service := a.services.find(state.Snapshot, request.Service)
 	if service == nil || !state.Snapshot.CanDial(identity.ID, ids.Service(service.Id)) {
 		return DialGrant{}, state.NewError(apierror.PermissionDenied, "no dial policy allows identity %q to dial service %.256q", identity.Name, request.Service)
 	}

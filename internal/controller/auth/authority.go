@@ -35,6 +35,7 @@ type Authority struct {
 	blocks      atomic.Pointer[Blocks]
 	signer      atomic.Pointer[signer]
 	sessions    *sessionCache
+	services    serviceIndex
 	beacons     beaconCache
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -9,7 +8,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -19,27 +17,6 @@ const (
 	// warmUpDuration is how long routers take to reconnect to a restarted controller.
 	warmUpDuration = 5 * time.Second
 )
-
-// ticketKey caches the result of X25519 for one exchange key of an egress.
-type ticketKey struct {
-	exchangeKey []byte
-	key         *token.TicketKey
-}
-
-func (g *Gateway) findTicketKey(state *auth.State, egress ids.Router) (*token.TicketKey, error) {
-	exchangeKey := state.Snapshot.Router(egress).GetExchangeKey()
-	if value, found := g.ticketKeys.Load(egress); found {
-		if cached := value.(*ticketKey); bytes.Equal(cached.exchangeKey, exchangeKey) {
-			return cached.key, nil
-		}
-	}
-	key, err := token.DeriveTicketKey(g.exchangeKey, exchangeKey, g.clusterID)
-	if err != nil {
-		return nil, state.NewError(apierror.UnknownKey, "router_id=%d has no usable exchange key: %v", egress, err)
-	}
-	g.ticketKeys.Store(egress, &ticketKey{exchangeKey, key})
-	return key, nil
-}
 
 // openCircuit authorizes, routes and records a new circuit. The caller holds the ingress's mutex.
 func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
@@ -56,9 +33,9 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest) (*
 		}
 		return nil, err
 	}
-	key, err := g.findTicketKey(state, route.Egress)
-	if err != nil {
-		return nil, err
+	key := g.network.FindTicketKey(route.Egress)
+	if key == nil {
+		return nil, state.NewError(apierror.UnknownKey, "router_id=%d has no usable exchange key", route.Egress)
 	}
 	opened := circuit.Circuit{
 		Sequence: dial.Sequence,

@@ -5,7 +5,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/ecdh"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -54,8 +53,6 @@ type Options struct {
 // Gateway is safe for concurrent use.
 type Gateway struct {
 	id          ids.Controller
-	clusterID   string
-	exchangeKey *ecdh.PrivateKey
 	incarnation ids.Incarnation
 	startedAt   clock.Instant
 	store       *store.Store
@@ -68,7 +65,6 @@ type Gateway struct {
 	scheduler      *schedule.Scheduler
 	httpsLanes     [httpsLaneCount]schedule.Lane
 	waitingLookups *semaphore.Weighted
-	ticketKeys     sync.Map // ids.Router to *ticketKey
 	beacon         atomic.Pointer[wirev1.Beacon]
 	metrics        metrics
 
@@ -106,8 +102,6 @@ func (t trigger) signal() {
 func New(options Options) *Gateway {
 	g := &Gateway{
 		id:          ids.Controller(options.Credentials.ID),
-		clusterID:   options.Credentials.ClusterID,
-		exchangeKey: options.Credentials.ExchangeKey(),
 		incarnation: ids.Incarnation(rand.Uint64() | 1),
 		startedAt:   clock.ReadProcessClock(),
 		store:       options.Store,
@@ -115,7 +109,7 @@ func New(options Options) *Gateway {
 		audit:       options.Audit,
 		logger:      options.Logger,
 		authority:   auth.New(options.Credentials, options.Store, options.Lease),
-		network:     routing.NewNetwork(),
+		network:     routing.NewNetwork(options.Credentials.ExchangeKey(), options.Credentials.ClusterID),
 		// One processor stays free to poll the network and to run consensus.
 		scheduler:      schedule.New(max(2, runtime.GOMAXPROCS(0)-1)),
 		waitingLookups: semaphore.NewWeighted(maxWaitingLookups),

@@ -99,7 +99,6 @@ func (g *Gateway) dropExpiredIngresses(now clock.Instant) {
 		}
 		if router.conn == nil && now.Sub(router.disconnectedAt) > recordRetention {
 			delete(g.ingresses, id)
-			g.ticketKeys.Delete(id)
 		}
 		router.mutex.Unlock()
 	}

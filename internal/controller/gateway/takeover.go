@@ -71,8 +71,8 @@ func (c *connection) sealRerouteTicket(state *auth.State, entry *wirev1.Reroute,
 		paths = []*wirev1.Path{{Routers: primary.Routers()}, {Routers: backup.Routers()}, {Routers: current}}
 	}
 	egress := current[len(current)-1]
-	key, err := g.findTicketKey(state, ids.Router(egress))
-	if err != nil {
+	key := g.network.FindTicketKey(ids.Router(egress))
+	if key == nil {
 		return nil
 	}
 	return key.Seal(&wirev1.Ticket{

@@ -3,8 +3,10 @@ package routing
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -27,6 +29,9 @@ type node struct {
 	draining bool
 	// coreIndex is -1 unless the router is a transit router.
 	coreIndex int
+	// ticketKey is derived from exchangeKey on first use.
+	ticketKey   atomic.Pointer[token.TicketKey]
+	exchangeKey []byte
 }
 
 func (n *node) computeTransitCost() int64 {
@@ -72,7 +77,7 @@ func newGraph(configs []*apiv1.Router, routers map[ids.Router]*routerState) *gra
 			regionIndexes[config.Region] = len(regionIndexes)
 		}
 		id := ids.Router(config.Id)
-		added := &node{state: routers[id], id: id, region: regionIndexes[config.Region], draining: config.GetDraining(), coreIndex: -1}
+		added := &node{state: routers[id], id: id, region: regionIndexes[config.Region], draining: config.GetDraining(), coreIndex: -1, exchangeKey: config.ExchangeKey}
 		if config.Transit {
 			added.coreIndex = len(layout.transits)
 			layout.coreIndex[id] = added.coreIndex

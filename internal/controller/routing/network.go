@@ -6,6 +6,7 @@ package routing
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -53,6 +55,8 @@ type routerState struct {
 	reachability atomic.Pointer[reachability]
 	circuitCount atomic.Uint32
 	deviceCount  atomic.Uint32
+	// hasHosted spares the dials of other routers a search for local terminators.
+	hasHosted atomic.Bool
 
 	transit     bool
 	address     string
@@ -68,9 +72,12 @@ type routerState struct {
 
 // Network is a controller's view of presence. It is safe for concurrent use.
 type Network struct {
-	graph    atomic.Pointer[graph]
-	version  atomic.Uint64
-	services sync.Map // ids.Service to *serviceState
+	graph   atomic.Pointer[graph]
+	version atomic.Uint64
+	// services is written under mutex.
+	services    atomic.Pointer[persistent.Vector[*serviceState]]
+	exchangeKey *ecdh.PrivateKey
+	clusterID   string
 
 	// Lock order: graphMutex, then mutex. graphMutex serializes the builds of graph.
 	graphMutex sync.Mutex
@@ -90,10 +97,11 @@ type linkKey struct{ first, second ids.Router }
 
 func newLinkKey(a, b ids.Router) linkKey { return linkKey{min(a, b), max(a, b)} }
 
-// NewNetwork returns a Network with no routers.
-func NewNetwork() *Network {
-	network := &Network{routers: map[ids.Router]*routerState{}, coreLinks: map[linkKey]uint32{}}
+// NewNetwork returns a Network with no routers. Its ticket keys derive from exchangeKey.
+func NewNetwork(exchangeKey *ecdh.PrivateKey, clusterID string) *Network {
+	network := &Network{exchangeKey: exchangeKey, clusterID: clusterID, routers: map[ids.Router]*routerState{}, coreLinks: map[linkKey]uint32{}}
 	network.graph.Store(newGraph(nil, nil).withLinks(nil))
+	network.services.Store(&persistent.Vector[*serviceState]{})
 	return network
 }
 

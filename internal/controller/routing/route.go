@@ -6,6 +6,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -79,7 +80,11 @@ func (s *routeSearch) trySelection(terminators *selection, required bindingKey) 
 		return bound != nil && s.tryGroup(bound)
 	}
 	ingress := s.finder.ingress.node
-	local, ordered := terminators.byRouter[ingress.id], terminators.listGroups(ingress.region)
+	var local *group
+	if ingress.state.hasHosted.Load() {
+		local = terminators.byRouter[ingress.id]
+	}
+	ordered := terminators.listGroups(ingress.region)
 	for i := range ordered {
 		if local != nil && comparePriorities(local.priority, ordered[i].priority) <= 0 {
 			if s.tryGroup(local) {
@@ -111,7 +116,7 @@ func (s *routeSearch) tryCandidate(member *candidate) bool {
 	if !reachable.alive || slices.Contains(s.avoidEgresses, uint32(member.router)) || slices.Contains(s.avoidBindings, uint64(member.binding)) {
 		return false
 	}
-	if member.host != 0 && !s.state.CanHost(member.host, member.hostKeyPrefix, member.service, member.router) {
+	if !member.isAllowed(s.state) {
 		return false
 	}
 	s.foundTerminator = true
@@ -122,4 +127,19 @@ func (s *routeSearch) tryCandidate(member *candidate) bool {
 	}
 	s.route.Backup = s.finder.findBackup(s.route.Primary.Routers(), nil, s.avoidLinks)
 	return true
+}
+
+// FindTicketKey returns the key that this controller shares with egress, or nil
+// if that router is unknown or has no exchange key.
+func (n *Network) FindTicketKey(egress ids.Router) *token.TicketKey {
+	router := n.graph.Load().nodes[egress]
+	if router == nil {
+		return nil
+	}
+	key := router.ticketKey.Load()
+	if key == nil {
+		key, _ = token.DeriveTicketKey(n.exchangeKey, router.exchangeKey, n.clusterID)
+		router.ticketKey.Store(key)
+	}
+	return key
 }

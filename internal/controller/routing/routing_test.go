@@ -36,7 +36,7 @@ func newRouter(id uint32, region string, transit bool) *apiv1.Router {
 }
 
 func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testNetwork {
-	n := &testNetwork{Network: NewNetwork(), t: t, store: store.New(), reporters: map[uint32]*Reporter{}}
+	n := &testNetwork{Network: NewNetwork(nil, ""), t: t, store: store.New(), reporters: map[uint32]*Reporter{}}
 	all := &apiv1.Selector{All: true}
 	objects := []proto.Message{
 		&apiv1.Service{Id: testService, Name: "wms"},

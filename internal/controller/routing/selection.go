@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -45,6 +46,24 @@ func readSettings(snapshot *store.Snapshot, announced *terminator) (terminatorSe
 type candidate struct {
 	terminator
 	node *node
+	// allowedIndex is the last log index at which policy was found to allow the host. It is accessed atomically.
+	allowedIndex uint64
+}
+
+// isAllowed evaluates policy only after a change that may have revoked access.
+func (c *candidate) isAllowed(state *auth.State) bool {
+	if c.host == 0 {
+		return true
+	}
+	index, allowedIndex := state.Snapshot.Index(), atomic.LoadUint64(&c.allowedIndex)
+	if allowedIndex != 0 && state.Snapshot.AccessVersion() <= allowedIndex && allowedIndex <= index {
+		return !state.Blocks.Contains(c.host)
+	}
+	allowed := state.CanHost(c.host, c.hostKeyPrefix, c.service, c.router)
+	if allowed {
+		atomic.StoreUint64(&c.allowedIndex, index)
+	}
+	return allowed
 }
 
 // priority orders terminators. The least comes first.
@@ -91,8 +110,8 @@ type bindingKey struct {
 	binding ids.Binding
 }
 
-// selection indexes one service's terminators on live routers. Dials only read
-// it, so a very hot service has no contended cache line.
+// selection indexes one service's terminators on live routers. Dials almost only
+// read it, so a very hot service has no contended cache line.
 type selection struct {
 	// regions and settingsVersion identify the inputs other than presence.
 	regions         *regionDistances
@@ -149,7 +168,7 @@ func buildSelection(layout *graph, snapshot *store.Snapshot, service *serviceSta
 		if router.draining {
 			key.rank += len(precedenceRanks)
 		}
-		member := candidate{*announced, router}
+		member := candidate{terminator: *announced, node: router}
 		addIfBest(result.byBinding, bindingKey{announced.host, announced.binding}, groupKey{}, member)
 		if !settings.GetDisabled() {
 			addIfBest(result.groups, key, key, member)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -37,9 +38,13 @@ type serviceState struct {
 }
 
 func (n *Network) findService(id ids.Service) *serviceState {
-	value, _ := n.services.Load(id)
-	service, _ := value.(*serviceState)
-	return service
+	return n.services.Load().Get(uint32(id))
+}
+
+func (n *Network) setService(id ids.Service, service *serviceState) {
+	services := *n.services.Load()
+	services.Set(persistent.NewOwner(), uint32(id), service)
+	n.services.Store(&services)
 }
 
 // ReportPresence applies report. Policy is checked at selection, not here,
@@ -69,12 +74,13 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 func (n *Network) addTerminator(router *routerState, added *terminator) {
 	if router.terminators == nil {
 		router.terminators = map[terminatorKey]*terminator{}
+		router.hasHosted.Store(true)
 	}
 	router.terminators[added.terminatorKey] = added
 	service := n.findService(added.service)
 	if service == nil {
 		service = &serviceState{terminators: map[*terminator]struct{}{}}
-		n.services.Store(added.service, service)
+		n.setService(added.service, service)
 	}
 	service.terminators[added] = struct{}{}
 	service.selection.Store(nil)
@@ -90,7 +96,7 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 	delete(service.terminators, removed)
 	service.selection.Store(nil)
 	if len(service.terminators) == 0 {
-		n.services.Delete(key.service)
+		n.setService(key.service, nil)
 	}
 }
 
