@@ -69,10 +69,17 @@ func addIfMatching(group *apiv1.SearchGroup, terms []string, name string, attrib
 	index, _ := slices.BinarySearchFunc(group.Matches, name, func(match *apiv1.SearchMatch, name string) int {
 		return cmp.Or(cmp.Compare(len(match.Name), len(name)), strings.Compare(match.Name, name))
 	})
-	if index < maxMatchCount {
-		kept := group.Matches[:min(len(group.Matches), maxMatchCount-1)]
-		group.Matches = slices.Insert(kept, index, &apiv1.SearchMatch{Name: name, Attributes: attributes})
+	if index == maxMatchCount {
+		return
 	}
+	if len(group.Matches) < maxMatchCount {
+		group.Matches = append(group.Matches, &apiv1.SearchMatch{})
+	}
+	// The last message is new or displaced. Reusing it bounds the allocations of a scan.
+	match := group.Matches[len(group.Matches)-1]
+	match.Name, match.Attributes = name, attributes
+	copy(group.Matches[index+1:], group.Matches[index:])
+	group.Matches[index] = match
 }
 
 func setFlags(match *apiv1.SearchMatch, flags map[string]bool) {

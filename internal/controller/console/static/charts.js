@@ -19,13 +19,13 @@ export function mergeHistories(response) {
   }
 }
 
-// alignSamples returns, for each of times, the latest sample that is still current, or undefined.
+// alignSamples returns, for each of times, the sample whose interval contains it, or undefined.
 function alignSamples(history, times) {
-  let index = -1;
+  let index = 0;
   return times.map((time) => {
-    while (history?.samples[index + 1]?.timeMs <= time) index++;
+    while (history?.samples[index]?.timeMs < time) index++;
     const sample = history?.samples[index];
-    return sample && time - sample.timeMs < 2 * history.intervalMs ? sample : undefined;
+    return sample && sample.timeMs - time < 2 * history.intervalMs ? sample : undefined;
   });
 }
 
@@ -95,7 +95,9 @@ export function renderCharts(status, windowMs) {
   const recorded = status.members.map(({ name }) => histories.get(name)).filter((history) => history?.samples.length > 1);
   if (recorded.length === 0) return;
   const { intervalMs } = recorded[0];
-  const endMs = Math.max(...recorded.map(({ samples }) => samples.at(-1).timeMs));
+  // Controllers sample out of phase. The charts end where all that still report have data.
+  const lastTimes = recorded.map(({ samples }) => samples.at(-1).timeMs);
+  const endMs = Math.min(...lastTimes.filter((time) => time > Math.max(...lastTimes) - 2 * intervalMs));
   const startMs = Math.max(endMs - windowMs, Math.min(...recorded.map(({ samples }) => samples[0].timeMs)));
   const stepCount = Math.max(Math.floor((endMs - startMs) / intervalMs), 1);
   const times = Array.from({ length: stepCount + 1 }, (_, index) => endMs - (stepCount - index) * intervalMs);

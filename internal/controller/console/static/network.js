@@ -6,7 +6,7 @@ const healthStyles = {
   ROUTER_HEALTH_DEGRADED: { severity: "warning", label: "Degraded" },
   ROUTER_HEALTH_OFFLINE: { severity: "critical", label: "Offline" },
 };
-const layout = { width: 660, minRegionWidth: 160, gap: 12, padding: 12, transitPitch: 17, lanePitch: 22, maxLinkCount: 6, barHeight: 10 };
+const layout = { halfWidth: 660, fullWidth: 1360, minRegionWidth: 205, gap: 12, padding: 12, transitPitch: 17, lanePitch: 22, maxLinkCount: 6, barHeight: 10 };
 
 const countEdges = (region) => region.onlineEdgeCount + region.degradedEdgeCount + region.offlineEdgeCount;
 const describeLinks = (subject) => `${subject.upLinkCount} of ${subject.linkCount}`;
@@ -58,7 +58,8 @@ function selectLinks(links) {
 }
 
 function createMap(regions, links) {
-  const pitch = Math.max((layout.width + layout.gap) / regions.length, layout.minRegionWidth + layout.gap);
+  const isFullWidth = regions.length * layout.minRegionWidth > layout.halfWidth;
+  const pitch = Math.max(((isFullWidth ? layout.fullWidth : layout.halfWidth) + layout.gap) / regions.length, layout.minRegionWidth + layout.gap);
   const width = pitch - layout.gap;
   const transitsPerRow = Math.floor((width - 2 * layout.padding) / layout.transitPitch);
   const height = 114 + layout.transitPitch * Math.ceil(Math.max(1, ...regions.map((region) => region.transitRouters.length)) / transitsPerRow);
@@ -74,7 +75,7 @@ function createMap(regions, links) {
     ];
   });
   const totalWidth = pitch * regions.length - layout.gap;
-  const map = createSVG("svg", { viewBox: `0 0 ${totalWidth} ${y + height}`, role: "img", "aria-label": "Routers by region" },
+  const map = createSVG("svg", { class: isFullWidth ? "full-width" : "", viewBox: `0 0 ${totalWidth} ${y + height}`, role: "img", "aria-label": "Routers by region" },
     arcs, regions.map((region, index) => createRegion(region, { x: index * pitch, y, width, height, transitsPerRow })));
   map.style.minWidth = `${totalWidth * 0.8}px`;
   return map;
