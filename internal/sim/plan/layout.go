@@ -54,14 +54,29 @@ type rack struct {
 	region int
 	nodes  []NodeID
 	// load is the rack's expected fraction of the connects that pass its role.
-	load        float64
-	descriptors int
+	load, cost             float64
+	descriptors, linkCount int
 }
 
-// roleCosts are the relative processor costs of one connect in each role.
-var roleCosts = map[scenario.Role]float64{scenario.Access: 0.5, scenario.Hosting: 0.3, scenario.Transit: 0.2}
+// roleCosts are the roles' shares of the machines. They follow the processor time
+// and packets measured at full scale (journal/simulator-design.md), with headroom
+// for transit routers, which inherit the load of those that fail.
+var roleCosts = map[scenario.Role]float64{scenario.Access: 0.5, scenario.Hosting: 0.16, scenario.Transit: 0.34}
 
-func (r *rack) computeCost() float64 { return r.load * roleCosts[r.role] }
+// heartbeatShare is the part of a role's cost that depends on its links and not on its traffic.
+const heartbeatShare = 0.25
+
+// assignCosts sets each rack's expected fraction of the whole run's cost.
+func assignCosts(racks []*rack) {
+	roleLinks := map[scenario.Role]int{}
+	for _, rack := range racks {
+		roleLinks[rack.role] += rack.linkCount
+	}
+	for _, rack := range racks {
+		linkShare := float64(rack.linkCount) / float64(max(1, roleLinks[rack.role]))
+		rack.cost = roleCosts[rack.role] * ((1-heartbeatShare)*rack.load + heartbeatShare*linkShare)
+	}
+}
 
 // BuildLayout places the plan's nodes.
 func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
@@ -71,7 +86,11 @@ func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(racks, func(a, b *rack) int { return cmp.Compare(b.computeCost(), a.computeCost()) })
+	roleShards := make([]map[scenario.Role][]int, len(regionShards))
+	for region, shards := range regionShards {
+		roleShards[region] = divideByRole(shards, racks, func(rack *rack) bool { return !options.ByRegion || rack.region == region })
+	}
+	slices.SortStableFunc(racks, func(a, b *rack) int { return cmp.Compare(b.cost, a.cost) })
 	shardRacks, shardCosts := make([][]*rack, options.ShardCount), make([]float64, options.ShardCount)
 	for _, rack := range racks {
 		if rack.descriptors > maxDescriptors {
@@ -79,6 +98,9 @@ func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
 				p.Nodes[rack.nodes[0]].Name, rack.descriptors, maxDescriptors)
 		}
 		shards := regionShards[rack.region]
+		if dedicated := roleShards[rack.region][rack.role]; len(dedicated) > 0 {
+			shards = dedicated
+		}
 		shard := slices.MinFunc(shards, func(a, b int) int { return cmp.Compare(shardCosts[a], shardCosts[b]) })
 		if rack.role == scenario.Controller {
 			shard = shards[int(rack.nodes[0])%len(shards)]
@@ -88,7 +110,7 @@ func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
 			}
 		}
 		shardRacks[shard] = append(shardRacks[shard], rack)
-		shardCosts[shard] += rack.computeCost()
+		shardCosts[shard] += rack.cost
 	}
 	for shard, racks := range shardRacks {
 		p.addProcesses(layout, shard, racks)
@@ -118,7 +140,7 @@ func (p *Plan) divideShards(layout *Layout, racks []*rack, options LayoutOptions
 	}
 	costs := make([]float64, len(regions))
 	for _, rack := range racks {
-		costs[rack.region] += rack.computeCost()
+		costs[rack.region] += rack.cost
 	}
 	regionShards := make([][]int, len(regions))
 	for region, count := range Apportion(len(free), costs, 1) {
@@ -128,6 +150,26 @@ func (p *Plan) divideShards(layout *Layout, racks []*rack, options LayoutOptions
 		}
 	}
 	return regionShards, nil
+}
+
+// divideByRole gives each router role shards of its own, so that a busy site
+// cannot delay a transit or hosting router. It returns nil for too few shards.
+func divideByRole(shards []int, racks []*rack, usesShards func(*rack) bool) map[scenario.Role][]int {
+	roles := slices.Sorted(maps.Keys(roleCosts))
+	if len(shards) < 2*len(roles) {
+		return nil
+	}
+	costs := make([]float64, len(roles))
+	for _, rack := range racks {
+		if index := slices.Index(roles, rack.role); index >= 0 && usesShards(rack) {
+			costs[index] += rack.cost
+		}
+	}
+	roleShards := map[scenario.Role][]int{}
+	for index, count := range Apportion(len(shards), costs, 1) {
+		roleShards[roles[index]], shards = shards[:count], shards[count:]
+	}
+	return roleShards
 }
 
 func (p *Plan) collectRacks() []*rack {
@@ -160,9 +202,12 @@ func (p *Plan) collectRacks() []*rack {
 		for _, uplink := range node.Uplinks {
 			transit := racks[p.Nodes[uplink].Rack]
 			transit.descriptors++
+			transit.linkCount++
+			racks[node.Rack].linkCount++
 			transit.load += racks[node.Rack].load / float64(len(node.Uplinks)*2*p.countRouters(racks[node.Rack]))
 		}
 	}
+	assignCosts(racks)
 	return racks
 }
 

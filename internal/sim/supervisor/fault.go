@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
@@ -26,16 +27,19 @@ var faultKinds = map[scenario.Action]history.FaultKind{
 
 // resolveFaults announces each fault's episodes shortly before it starts.
 func (s *supervisor) resolveFaults(ctx context.Context) {
-	s.tasks.Go(func() { s.measureTargets(ctx) })
+	for index := range s.measurements.entries {
+		s.tasks.Go(func() { s.measureTarget(ctx, index) })
+		s.tasks.Go(func() { s.gatherScores(ctx, index) })
+	}
 	for index, fault := range s.resolver.Faults {
-		if !s.SleepUntil(ctx, fault.At-measureLead) {
+		if !s.SleepUntil(ctx, fault.At-s.getMeasureLead()) {
 			return
 		}
 		var scores timeline.Scores
 		if fault.Target.IsMeasured() {
-			var err error
-			if scores, err = s.gatherScores(ctx, index); err != nil {
-				s.abort(err)
+			select {
+			case scores = <-s.measurements.entries[index].merged:
+			case <-ctx.Done():
 				return
 			}
 		}
@@ -43,6 +47,11 @@ func (s *supervisor) resolveFaults(ctx context.Context) {
 		for _, episode := range s.resolver.Resolve(index, scores) {
 			nodes = append(nodes, episode.Nodes...)
 			s.scheduleEpisode(ctx, episode)
+		}
+		// The history states the planned time, which only the nodes' own shard can miss.
+		isLocal := func(node plan.NodeID) bool { return s.Layout.NodeShards[node] == s.options.Shard }
+		if delay := s.Now() - fault.At; delay > s.Spec.Skew && slices.ContainsFunc(nodes, isLocal) {
+			s.recordIncident("the fault at %s started %s late on shard %d", fault.At, delay.Round(time.Millisecond), s.options.Shard)
 		}
 		s.tasks.Go(func() {
 			if s.SleepUntil(ctx, fault.At) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -19,10 +20,18 @@ import (
 )
 
 const (
-	// measureLead is how long before its fault a target is measured.
-	measureLead = 2 * time.Second
-	// measureTimeout is how long the children have to answer.
-	measureTimeout    = 900 * time.Millisecond
+	// A target is measured this long before its fault. The children have half of
+	// that time to answer, and the shards the rest to read each other's scores.
+	localMeasureLead       = 2 * time.Second
+	distributedMeasureLead = 4 * time.Second
+	// connectLead opens the requests for scores early. An earlier fault may have
+	// congested the network by the time that they are due.
+	connectLead = 8 * time.Second
+	// fetchTimeout bounds an attempt once the scores are due.
+	fetchTimeout    = time.Second
+	fetchRetryDelay = 50 * time.Millisecond
+	// maxScoreDelay is how long after its time a fault still waits for a shard.
+	maxScoreDelay     = time.Minute
 	readHeaderTimeout = 5 * time.Second
 )
 
@@ -36,17 +45,40 @@ type measurementBoard struct {
 
 type measurement struct {
 	scores timeline.Scores
-	frozen chan struct{}
+	// awaitedCount counts the children that have not answered.
+	awaitedCount int
+	frozen       chan struct{}
+	freeze       func()
+	// merged delivers the scores of all shards once.
+	merged chan timeline.Scores
 }
 
 func newMeasurementBoard(faults []scenario.Fault) *measurementBoard {
 	board := &measurementBoard{entries: map[int]*measurement{}}
 	for index := range faults {
 		if faults[index].Target.IsMeasured() {
-			board.entries[index] = &measurement{scores: timeline.Scores{}, frozen: make(chan struct{})}
+			entry := &measurement{scores: timeline.Scores{}, frozen: make(chan struct{}), merged: make(chan timeline.Scores, 1)}
+			entry.freeze = sync.OnceFunc(func() { close(entry.frozen) })
+			board.entries[index] = entry
 		}
 	}
 	return board
+}
+
+// awaitAnswers freezes the scores after count answers or after timeout, because
+// a paused or dead controller never answers.
+func (b *measurementBoard) awaitAnswers(faultIndex, count int, timeout time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry := b.entries[faultIndex]
+	if entry.awaitedCount = count; count == 0 {
+		entry.freeze()
+	}
+	time.AfterFunc(timeout, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		entry.freeze()
+	})
 }
 
 func (b *measurementBoard) addScores(report process.Measurement) {
@@ -57,13 +89,10 @@ func (b *measurementBoard) addScores(report process.Measurement) {
 	case <-entry.frozen:
 	default:
 		maps.Copy(entry.scores, report.Scores)
+		if entry.awaitedCount--; entry.awaitedCount == 0 {
+			entry.freeze()
+		}
 	}
-}
-
-func (b *measurementBoard) freeze(faultIndex int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	close(b.entries[faultIndex].frozen)
 }
 
 func (b *measurementBoard) waitForScores(ctx context.Context, faultIndex int) (timeline.Scores, error) {
@@ -103,32 +132,40 @@ func (b *measurementBoard) serve(address string) (stop func(), err error) {
 	return func() { _ = server.Close() }, nil
 }
 
-// measureTargets scores this shard's candidates shortly before each measured fault.
-func (s *supervisor) measureTargets(ctx context.Context) {
-	for index, fault := range s.resolver.Faults {
-		if !fault.Target.IsMeasured() || !s.SleepUntil(ctx, fault.At-measureLead) {
-			continue
-		}
-		for _, slot := range s.slots {
-			if slot.Role == fault.Target.Role {
-				slot.sendNotice(process.Notice{Measure: &index})
-			}
-		}
-		// A paused controller never answers, so waiting for all would not end.
-		time.AfterFunc(measureTimeout, func() { s.measurements.freeze(index) })
+func (s *supervisor) getMeasureLead() time.Duration {
+	if s.isDistributed() {
+		return distributedMeasureLead
+	}
+	return localMeasureLead
+}
+
+// measureTarget scores this shard's candidates shortly before a measured fault.
+func (s *supervisor) measureTarget(ctx context.Context, faultIndex int) {
+	fault := &s.resolver.Faults[faultIndex]
+	if !s.SleepUntil(ctx, fault.At-s.getMeasureLead()) {
+		return
+	}
+	slots := slices.DeleteFunc(slices.Clone(s.slots), func(slot *slot) bool { return slot.Role != fault.Target.Role })
+	s.measurements.awaitAnswers(faultIndex, len(slots), s.getMeasureLead()/2)
+	for _, slot := range slots {
+		slot.sendNotice(process.Notice{Measure: &faultIndex})
 	}
 }
 
-// gatherScores merges the scores of the shards that hold candidates.
-func (s *supervisor) gatherScores(ctx context.Context, faultIndex int) (timeline.Scores, error) {
+// gatherScores merges the scores of the shards that hold candidates. A slow
+// shard delays the fault here, and never changes which nodes it picks.
+func (s *supervisor) gatherScores(ctx context.Context, faultIndex int) {
 	fault := &s.resolver.Faults[faultIndex]
+	if !s.SleepUntil(ctx, max(0, fault.At-s.getMeasureLead()-connectLead)) {
+		return
+	}
 	shards := map[int]bool{}
 	for _, planned := range s.Layout.Processes {
 		if planned.Role == fault.Target.Role {
 			shards[planned.Shard] = true
 		}
 	}
-	ctx, cancel := context.WithDeadline(ctx, s.ToTime(fault.At))
+	ctx, cancel := context.WithDeadline(ctx, s.ToTime(fault.At+maxScoreDelay))
 	defer cancel()
 	var (
 		group  errgroup.Group
@@ -138,6 +175,9 @@ func (s *supervisor) gatherScores(ctx context.Context, faultIndex int) (timeline
 	for shard := range shards {
 		group.Go(func() error {
 			scores, err := s.fetchScores(ctx, shard, faultIndex)
+			for err != nil && process.Sleep(ctx, fetchRetryDelay) {
+				scores, err = s.fetchScores(ctx, shard, faultIndex)
+			}
 			if err != nil {
 				return fmt.Errorf("get the scores of shard %d for the fault at %s: %w", shard, fault.At, err)
 			}
@@ -147,7 +187,11 @@ func (s *supervisor) gatherScores(ctx context.Context, faultIndex int) (timeline
 			return nil
 		})
 	}
-	return merged, group.Wait()
+	if err := group.Wait(); err != nil {
+		s.abort(err)
+		return
+	}
+	s.measurements.entries[faultIndex].merged <- merged
 }
 
 // shardClient uses no proxy from the environment.
@@ -157,6 +201,9 @@ func (s *supervisor) fetchScores(ctx context.Context, shard, faultIndex int) (sc
 	if shard == s.options.Shard {
 		return s.measurements.waitForScores(ctx, faultIndex)
 	}
+	due := s.resolver.Faults[faultIndex].At - s.getMeasureLead()/2
+	ctx, cancel := context.WithDeadline(ctx, s.ToTime(max(due, s.Now())+fetchTimeout))
+	defer cancel()
 	url := fmt.Sprintf("http://%s/v1/scores/%d", s.Addresses.GetShardEndpoint(shard).Dial, faultIndex)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

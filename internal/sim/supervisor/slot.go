@@ -70,13 +70,21 @@ func newSlot(s *supervisor, index int) *slot {
 	return result
 }
 
-// countProcessors keeps the children's idle threads from spinning on every core.
-func (s *slot) countProcessors() int {
-	available := runtime.GOMAXPROCS(0)
-	if s.Role == scenario.Controller {
-		return min(available, maxProcessors)
+// listRuntimeSettings returns the child's environment for the Go runtime. A
+// controller keeps the default collector, so that its memory use is the product's.
+func (s *slot) listRuntimeSettings() []string {
+	available, processCount := runtime.GOMAXPROCS(0), len(s.supervisor.slots)
+	limitProcessors := func(count int) string { return fmt.Sprintf("GOMAXPROCS=%d", min(count, available, maxProcessors)) }
+	switch {
+	case s.Role == scenario.Controller:
+		return []string{limitProcessors(maxProcessors)}
+	case s.supervisor.isDistributed():
+		// Its few processes are alike and busy, and have memory to spare.
+		return []string{limitProcessors(max(2, available/processCount+1)), "GOGC=300"}
+	default:
+		// Processes of all roles share the machine, and their bursts rarely coincide.
+		return []string{limitProcessors(max(4, 4*available/processCount))}
 	}
-	return min(available, maxProcessors, max(4, 4*available/len(s.supervisor.slots)))
 }
 
 func (s *slot) startChild() error {
@@ -94,7 +102,7 @@ func (s *slot) startChild() error {
 	arguments := s.supervisor.options.ChildCommand
 	command := exec.Command(arguments[0], append(arguments[1:len(arguments):len(arguments)], s.Name)...)
 	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{reportWriter}
-	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", s.countProcessors()))
+	command.Env = append(os.Environ(), s.listRuntimeSettings()...)
 	command.SysProcAttr = newChildAttributes()
 	input, err := command.StdinPipe()
 	if err == nil {
