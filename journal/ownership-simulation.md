@@ -22,7 +22,11 @@ at most once, that `REJECTED` delivered nothing, and that bytes arrive exactly o
 |---|---|---|
 | 4 in 6,000 seeds | A ticket's fallback path counted as a backup although it shared a transit router with the current path. | A backup must be node-disjoint. |
 | About 1% | An owner with a stale view supplied a backup through the router that had just died. The next request waited 10 s. | Probe a new backup at once, and retry soon after any accepted ticket. |
-| 3 in 100,000 | The frame that registers a backup path with its transit routers was sent once. If it was lost, the path's failure went unreported. | Register with a probe, and count a path as watched only once the egress answers. |
+| 3 in 100,000, one of them traced | The frame that registers a backup path with its transit routers was sent once. If it was lost, the path's failure went unreported. | Register with a probe, and count a path as watched only once the egress answers. |
+| 1 in 100,000 | A transit router forgets a registration when it sends its notice. If the notice was lost, the ingress believed for good that the backup was watched. | Renew the registration every 40 s. That is one probe for each distinct backup path, and its cost at full scale is not measured. |
+
+With all four fixes, 100,000 seeds passed in 204 s on 4 cores. They made 1.56 million dials, 679,000 takeovers, 1.05 million path switches and 101,000 router restarts,
+and rejected 12,875 commands from replaced owners.
 
 One wrong guess: the first convergence check required one circuit for each stream, and failed 34 of 6,000 seeds. If the host's answer on a new circuit is lost
 and the stream falls idle, both ends keep both circuits until the next byte. That is bounded and consistent, so the check now compares the tables with the circuits that clients hold.
@@ -54,4 +58,4 @@ Each row removes one mechanism and gives the first failing seed among 3,000, on 
 
 Three survived 3,000 seeds at first: the step back in time, the egress incarnation and the digest. Ordered links rarely deliver an opening frame that late, and
 no fault made a controller forget a record without restarting. Late copies of opening frames and a record-loss fault were added for them.
-Three mutations need more than the 300 default seeds, so run `HOLDFAST_SEEDS=10000` after a change to these tables.
+Some mutations need more than the 300 default seeds, so run `HOLDFAST_SEEDS=10000` after a change to these tables.

@@ -23,13 +23,14 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 
 // Record is the set of types that a Recorder accepts.
 type Record interface {
-	Run | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
+	Run | Region | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
 		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident
 }
 
 // History is the union of the records of all processes, in no particular order.
 type History struct {
 	Runs                []Run
+	Regions             []Region
 	Faults              []Fault
 	Connects            []Connect
 	Logins              []Login
@@ -78,6 +79,12 @@ type Window struct {
 type Controller struct {
 	ID           ids.Controller
 	Name, Region string
+}
+
+// Region is an inclusive range of the identities whose devices are in one region.
+type Region struct {
+	Name                        string
+	FirstIdentity, LastIdentity ids.Identity
 }
 
 // FaultKind says what a Fault does.

@@ -123,9 +123,13 @@ func (r *Report) findFailures() {
 // check ran. A missed target does not fail a run.
 func (r *Report) Passed() bool { return !r.Void && len(r.Failures) == 0 }
 
-// Save writes report.json, report.html and latency.svg to directory.
+// Save writes report.json, report.html, latency.svg and latency.txt to directory.
 func (r *Report) Save(directory string) error {
 	encoded, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	table, err := formatRegionTable(r.analysis.History)
 	if err != nil {
 		return err
 	}
@@ -140,7 +144,7 @@ func (r *Report) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	for name, content := range map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes()} {
+	for name, content := range map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes(), "latency.txt": table} {
 		if err := os.WriteFile(filepath.Join(directory, name), content, 0o644); err != nil {
 			return err
 		}

@@ -62,6 +62,21 @@ func TestFiguresAndTargets(t *testing.T) {
 	}
 }
 
+func TestRegionTable(t *testing.T) {
+	h := newHistory()
+	h.Regions = []history.Region{{Name: "east"}, {Name: "west", FirstIdentity: 1, LastIdentity: 5}}
+	h.Connects[999].Identity, h.Connects[999].Cold = 5, true
+	table, err := formatRegionTable(h)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"after_fire east warm 999 0 500 ms 990 ms", "after_fire west cold 1 0 1000 ms", " 30 east warm 17 0 9 ms 17 ms"} {
+		if !strings.Contains(strings.Join(strings.Fields(string(table)), " "), expected) {
+			t.Errorf("expected %q in:\n%s", expected, table)
+		}
+	}
+}
+
 func TestVerdicts(t *testing.T) {
 	changeConnects := func(count int, change func(*history.Connect)) func(*history.History) {
 		return func(h *history.History) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
@@ -92,7 +93,27 @@ func newSupervisor(options Options) (*supervisor, error) {
 		return nil, fmt.Errorf("output directory %s must hold no earlier run: %w", spec.OutputDirectory, err)
 	}
 	history.Append(s.recorder, s.describeRun())
+	if options.Shard == 0 {
+		s.recordRegions()
+	}
 	return s, nil
+}
+
+// recordRegions records each run of consecutive measured devices in one region.
+func (s *supervisor) recordRegions() {
+	var regions []history.Region
+	for _, device := range s.Plan.Devices {
+		if device.Kind != plan.Member {
+			continue
+		}
+		if name := s.Plan.RegionName(device.Site); len(regions) == 0 || regions[len(regions)-1].Name != name {
+			regions = append(regions, history.Region{Name: name, FirstIdentity: device.Identity})
+		}
+		regions[len(regions)-1].LastIdentity = device.Identity
+	}
+	for _, region := range regions {
+		history.Append(s.recorder, region)
+	}
 }
 
 func (s *supervisor) supervise(ctx context.Context) error {
