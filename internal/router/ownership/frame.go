@@ -26,8 +26,6 @@ const (
 	KindCheck
 	// KindInventory lists the ingress's circuits in a range of sequences.
 	KindInventory
-	// KindWatch has no effect at the egress. It registers a backup path with its transit routers.
-	KindWatch
 )
 
 // Kinds that travel from the egress to the ingress.
@@ -56,7 +54,7 @@ func (k Kind) IsReturn() bool { return k >= firstReturnKind }
 // WatchesPath reports whether transit routers should tell the sender when a
 // link of this frame's path fails later.
 func (k Kind) WatchesPath() bool {
-	return k == KindOpen || k == KindSwitch || k == KindCheck || k == KindProbe || k == KindWatch
+	return k == KindOpen || k == KindSwitch || k == KindCheck || k == KindProbe
 }
 
 // HeaderSize is the size of an encoded frame without its ticket and payload.

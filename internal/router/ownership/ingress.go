@@ -98,7 +98,7 @@ type Ingress struct {
 	downLinks []downLink
 	// pathsChanged says that a path broke since the last scan of all circuits.
 	pathsChanged bool
-	// unwatched holds, oldest first, the paths that may need a KindWatch.
+	// unwatched holds, oldest first, the paths that may need a probe to be watched.
 	unwatched []*pathState
 	// owners is sorted by ID.
 	owners []*owner
@@ -216,7 +216,7 @@ func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit,
 	case KindAck, KindReturnData:
 		circuit.state, circuit.dial = stateEstablished, nil
 		if !circuit.acknowledged && frame.Version == circuit.version {
-			circuit.acknowledged = true
+			circuit.acknowledged, circuit.path.watched = true, !circuit.path.broken
 			t.repairCircuit(now, circuit)
 		}
 		if frame.Kind == KindReturnData {
@@ -255,9 +255,6 @@ func (t *Ingress) newFrame(circuit *ingressCircuit, kind Kind, payload []byte) F
 }
 
 func (t *Ingress) sendFrame(now clock.Instant, path *pathState, frame Frame) {
-	if frame.Kind.WatchesPath() {
-		path.watched = true
-	}
 	if !t.output.SendFrame(path.route, frame) && !path.broken {
 		t.HandleLinkDown(now, route.Link{From: t.self, To: path.route.At(1)})
 	}

@@ -23,6 +23,8 @@ const (
 	maxTicketPaths  = 3
 	// watchDelay spares short circuits the frame that registers their backup.
 	watchDelay = time.Second
+	// watchLifetime renews a registration with every second check.
+	watchLifetime = 3 * checkInterval / 2
 )
 
 // pathState is shared by all circuits whose tickets list the path.
@@ -31,7 +33,8 @@ type pathState struct {
 	referenceCount int
 	roundTrip      time.Duration
 
-	// watched says that the transit routers would report a failure of the path.
+	// watched says that the egress answered a frame that registered the path, so
+	// its transit routers would report a failure.
 	watched bool
 	// watchAt is 0 unless the path is in Ingress.unwatched.
 	watchAt clock.Instant
@@ -100,10 +103,7 @@ func (t *Ingress) acquirePath(now clock.Instant, path route.Path, roundTrip time
 		t.paths[path] = state
 	}
 	state.referenceCount++
-	if !state.watched && state.watchAt == 0 && path.Len() > 2 {
-		state.watchAt = now.Add(watchDelay)
-		t.unwatched = append(t.unwatched, state)
-	}
+	t.queueWatch(now, state)
 	if roundTrip > 0 {
 		state.roundTrip = roundTrip
 	}
@@ -120,8 +120,26 @@ func (t *Ingress) watchBackups(now clock.Instant) {
 		path := t.unwatched[0]
 		t.unwatched[0], t.unwatched, path.watchAt = nil, t.unwatched[1:], 0
 		if path.referenceCount > 0 && !path.watched {
-			t.sendFrame(now, path, Frame{Kind: KindWatch, Incarnation: t.incarnation})
+			t.probePath(now, path)
 		}
+	}
+}
+
+// renewWatches registers the circuit's backup paths again, because a transit
+// router forgets a registration with its one notice, which can be lost.
+func (t *Ingress) renewWatches(now clock.Instant, circuit *ingressCircuit) {
+	for _, path := range circuit.ticket.paths {
+		if path != circuit.path && path.watched && now.Sub(path.probedAt) >= watchLifetime {
+			path.watched = false
+			t.queueWatch(now, path)
+		}
+	}
+}
+
+func (t *Ingress) queueWatch(now clock.Instant, path *pathState) {
+	if !path.watched && path.watchAt == 0 && path.route.Len() > 2 {
+		path.watchAt = now.Add(watchDelay)
+		t.unwatched = append(t.unwatched, path)
 	}
 }
 
@@ -233,6 +251,7 @@ func (t *Ingress) handleProbeAck(now clock.Instant, path *pathState, nonce uint6
 		path.broken = false
 		t.downLinks = slices.DeleteFunc(t.downLinks, func(down downLink) bool { return path.route.Contains(down.link) })
 	}
+	path.watched = !path.broken
 	if len(t.urgent) > 0 {
 		t.scheduleWake(now)
 	}

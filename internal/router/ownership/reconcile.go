@@ -36,6 +36,7 @@ func (t *Ingress) checkEgresses(now clock.Instant) {
 		if circuit.state == stateDialing {
 			continue
 		}
+		t.renewWatches(now, circuit)
 		egress := circuit.path.route.Destination()
 		entry := pairs[egress]
 		if entry.path == nil || entry.path.broken {
