@@ -29,8 +29,15 @@ System calls take 27% of an access process, 33% of a hosting process and 45% of 
 frames a second, so batching cannot help them. The load generator itself (`traffic.(*Devices).connect`, SDK calls included)
 is 3%.
 
+The first full-scale run, on 45 machines of 8 cores, finished set-up in 76 s. Its access processes used 105 cores, its
+transit processes 23 and its hosting processes 19, averaged over a run that failed at 55 s. The network's tunnels took about 2
+more cores on each machine. The layout's role weights come from these figures and an estimate of each role's packets.
+
 ## What went wrong
 
+- **Reading the other shards' scores aborted the first full-scale run.** A shard had 1.1 s to open a connection and read them,
+  3 s after a transit router's death had congested every machine, and 10 of 45 missed that. Requests are now opened 12 s ahead
+  and retried, and lateness only delays the fault. Transit and hosting routers also got machines of their own.
 - **Set-up with a fixed number of concurrent dials did not finish** at scale 0.25 on a saturated machine: after 100 s links were
   timing out, and the repairs added load. Each set-up goroutine now pauses in proportion to the queueing delay that it saw.
 - **`nice` did not protect a run.** The kernel's autogroup scheduler divides time by session first, so jobs at nice 19 got more

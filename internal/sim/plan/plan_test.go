@@ -138,6 +138,26 @@ func TestLayoutPlacesEveryNodeOnce(t *testing.T) {
 	}
 }
 
+func TestEnoughShardsSeparateTheRoles(t *testing.T) {
+	layout, err := buildReference(t, 1, 1).BuildLayout(plan.LayoutOptions{ShardCount: 70, DedicatedControllers: true, ByRegion: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	shardRoles := map[int]scenario.Role{}
+	for _, process := range layout.Processes {
+		if !process.Role.IsRouter() {
+			continue
+		}
+		if role, exists := shardRoles[process.Shard]; exists && role != process.Role {
+			t.Errorf("shard %d has %s and %s routers", process.Shard, role, process.Role)
+		}
+		shardRoles[process.Shard] = process.Role
+	}
+	if len(shardRoles) != 65 {
+		t.Errorf("%d shards have routers, expected 65", len(shardRoles))
+	}
+}
+
 func TestApportion(t *testing.T) {
 	for _, testCase := range []struct {
 		total, minimum int

@@ -10,6 +10,9 @@ const (
 	// minRoutersPerRegion is the floor for transit and for hosting routers.
 	minRoutersPerRegion = 4
 	maxScale            = 100
+	// maxCount bounds every scaled count but the routers, whose ports bound them sooner.
+	maxCount       = 50_000_000
+	maxRouterCount = 15_000
 )
 
 // Scale returns a copy of s with populations and rates multiplied by factor.
@@ -18,9 +21,12 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	if !(factor > 0 && factor <= maxScale) {
 		return nil, fmt.Errorf("scale=%v must be greater than 0 and at most %d", factor, maxScale)
 	}
+	largest := 0.0
 	// scaleCount never raises a count above the scenario's own value for the sake of floor.
 	scaleCount := func(count *int, floor int) {
-		*count = max(int(math.Round(float64(*count)*factor)), min(floor, *count))
+		product := math.Round(float64(*count) * factor)
+		largest = max(largest, product)
+		*count = max(int(min(product, maxCount)), min(floor, *count))
 	}
 	scaled := *s
 	regionCount := len(s.Topology.Regions)
@@ -60,6 +66,12 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	admin.Bursts = slices.Clone(admin.Bursts)
 	for index := range admin.Bursts {
 		scaleCount(&admin.Bursts[index].Writes, 1)
+	}
+	if largest > maxCount {
+		return nil, fmt.Errorf("scale=%v gives a count of %.0f, over the limit of %d", factor, largest, maxCount)
+	}
+	if routerCount := routers.Access + routers.Hosting + routers.Transit; routerCount > maxRouterCount {
+		return nil, fmt.Errorf("scale=%v gives %d routers, over the limit of %d", factor, routerCount, maxRouterCount)
 	}
 	return &scaled, nil
 }

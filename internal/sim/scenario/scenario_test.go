@@ -57,7 +57,7 @@ func TestScaleKeepsTimesAndSource(t *testing.T) {
 	if rate := source.Traffic.Connects[1].Rate; rate != 667 {
 		t.Errorf("the source's rate became %v, expected 667", rate)
 	}
-	for _, factor := range []float64{0, -1, math.NaN(), math.Inf(1)} {
+	for _, factor := range []float64{0, -1, 4, 30, math.NaN(), math.Inf(1)} {
 		if _, err := source.Scale(factor); err == nil {
 			t.Errorf("scale=%v was accepted", factor)
 		}

@@ -12,10 +12,12 @@ import (
 const (
 	minLimit = 5 * time.Second
 	maxLimit = 10 * time.Minute
-	// MinPayloadBytes leaves room for the header of a request or probe.
-	MinPayloadBytes = 32
-	// MaxPayloadBytes lets a request travel as early data.
-	MaxPayloadBytes = 16 << 10
+	// maxDuration bounds the history, which a report holds in memory.
+	maxDuration = 12 * time.Hour
+	// minPayloadBytes keeps a wrong payload from verifying by chance.
+	minPayloadBytes = 32
+	// maxPayloadBytes lets a request travel as early data.
+	maxPayloadBytes = 16 << 10
 	// minMeasuredOffset leaves time to measure a target before its fault.
 	minMeasuredOffset = 2 * time.Second
 	// minFaultPeriod bounds the number of steps that a scenario expands to.
@@ -71,7 +73,7 @@ func (s *Scenario) validate() error {
 	v := &validator{Scenario: s}
 	v.require(s.Version == FormatVersion, "version=%d is not supported, expected %d", s.Version, FormatVersion)
 	v.require(s.Name != "", "name is required")
-	v.require(s.Duration > 0, "duration=%s must be positive", s.Duration)
+	v.require(s.Duration > 0 && s.Duration <= maxDuration, "duration=%s must be positive and at most %s", s.Duration, maxDuration)
 	for _, limit := range []time.Duration{s.Limits.SessionTTL, s.Limits.MaxIsolation} {
 		v.require(limit >= minLimit && limit <= maxLimit, "limits: %s must be from %s to %s", limit, minLimit, maxLimit)
 	}
@@ -163,7 +165,7 @@ func (v *validator) validateTraffic() {
 	traffic := &v.Traffic
 	v.requireFinite("traffic.service_skew", traffic.ServiceSkew)
 	for _, size := range []int{traffic.RequestBytes, traffic.ReplyBytes, traffic.Probes.PayloadBytes} {
-		v.require(size >= MinPayloadBytes && size <= MaxPayloadBytes, "traffic: a payload of %d bytes must have %d to %d", size, MinPayloadBytes, MaxPayloadBytes)
+		v.require(size >= minPayloadBytes && size <= maxPayloadBytes, "traffic: a payload of %d bytes must have %d to %d", size, minPayloadBytes, maxPayloadBytes)
 	}
 	v.require(traffic.ConnectTimeout > 0, "traffic.connect_timeout=%s must be positive", traffic.ConnectTimeout)
 	for index := range traffic.Connects {
