@@ -3,14 +3,29 @@ package store
 import (
 	"hash/maphash"
 	"slices"
-	"unique"
+	"strings"
+	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 )
 
 const attributeBucketCount = 1 << 16
 
-var attributeSeed = maphash.MakeSeed()
+var (
+	attributeSeed = maphash.MakeSeed()
+	// recentAttributes is a direct-mapped cache that lets sets share their strings. A collision only costs a copy.
+	recentAttributes [1 << 16]atomic.Pointer[string]
+)
+
+func internAttribute(attribute string) string {
+	slot := &recentAttributes[maphash.String(attributeSeed, attribute)%uint64(len(recentAttributes))]
+	shared := slot.Load()
+	if shared == nil || *shared != attribute {
+		shared = new(strings.Clone(attribute))
+		slot.Store(shared)
+	}
+	return *shared
+}
 
 // attributeSets interns the attribute lists of identities. ID 0 is the empty
 // list. IDs and hashes are local to one process and appear in no snapshot stream.
@@ -67,7 +82,7 @@ func (a *attributeSets) acquire(owner persistent.Owner, attributes []string) uin
 	set := &attributeSet{}
 	set.attributes = set.inline[:0]
 	for _, attribute := range attributes {
-		set.attributes = append(set.attributes, unique.Make(attribute).Value())
+		set.attributes = append(set.attributes, internAttribute(attribute))
 	}
 	set.attributes = slices.Clip(set.attributes)
 	a.lastID++
