@@ -14,7 +14,7 @@ import (
 
 const (
 	callTimeout = 3 * time.Second
-	// connectWait is the polling interval of a call that has no controller left to ask.
+	// connectWait is the least polling interval of a call that has no controller left to ask.
 	connectWait = 20 * time.Millisecond
 	// Each call earns hedgeRatio, and a hedge away from a responsive controller costs 1.
 	hedgeRatio     = 0.1
@@ -92,7 +92,7 @@ func (c *call) advanceAndUnlock(now clock.Instant) {
 	case now >= c.deadline || hopeless || c.pool.ctx.Err() != nil:
 		c.failAndUnlock()
 	case target == nil:
-		c.armTimer(connectWait)
+		c.armTimer(max(connectWait, (callTimeout-c.deadline.Sub(now))/4))
 		c.pool.mutex.Unlock()
 	default:
 		c.attemptAndUnlock(now, target)

@@ -148,11 +148,15 @@ func (p *Pool) ListControllers(now clock.Instant, states []ownership.ControllerS
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	region := p.options.State.Config().GetRegion()
+	hasCurrent := slices.ContainsFunc(p.sessions, func(s *session) bool { return !s.isSuspect(now) && s.isResponsive(now) && s.isYoungerThan(currentAge) })
+	for _, current := range p.sessions {
+		current.outdated = hasCurrent && !current.isFresh()
+	}
 	slices.SortFunc(p.sessions, func(a, b *session) int { return compareSessions(now, region, a, b) })
 	for _, current := range p.sessions {
 		if current.isResponsive(now) {
 			states = append(states, ownership.ControllerState{
-				ID: current.id, Connection: current.number, Fresh: current.isFresh(), CanLogin: current.status.CanLogin,
+				ID: current.id, Connection: current.number, Fresh: !current.outdated, CanLogin: current.status.CanLogin,
 				Index: current.status.Index, TopologyVersion: current.status.TopologyVersion,
 			})
 		}
@@ -173,7 +177,7 @@ func compareSessions(now clock.Instant, region string, a, b *session) int {
 	}
 	return cmp.Or(
 		preferTrue(!a.isSuspect(now), !b.isSuspect(now)),
-		preferTrue(a.isFresh(), b.isFresh()),
+		preferTrue(!a.outdated, !b.outdated),
 		cmp.Compare(distance(a), distance(b)),
 		cmp.Compare(a.preference, b.preference),
 	)

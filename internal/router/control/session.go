@@ -18,7 +18,10 @@ const (
 	closeTimeout      = 5 * time.Second
 	heartbeatInterval = time.Second
 	// freshAge is five missed lease renewals.
-	freshAge       = 5 * time.Second
+	freshAge = 5 * time.Second
+	// currentAge is well below freshAge. When quorum is lost the survivors turn
+	// stale a moment apart, which must not move circuits between them.
+	currentAge     = 2500 * time.Millisecond
 	requestTimeout = 5 * time.Second
 	minHedgeMargin = 20 * time.Millisecond
 	maxHedgeMargin = 150 * time.Millisecond
@@ -38,6 +41,8 @@ type session struct {
 	// status is nil until the controller has answered Hello.
 	status   *wirev1.Status
 	requests map[uint64]pendingRequest
+	// outdated says that the controller is stale while another is current.
+	outdated bool
 	// overdueAt is when a request was last found unanswered in complete silence.
 	overdueAt, heartbeatAt clock.Instant
 	// These are the estimators of RFC 6298, and the least sample.
@@ -60,8 +65,10 @@ func (s *session) isSuspect(now clock.Instant) bool {
 	return lastReceived < s.overdueAt || now.Sub(lastReceived) >= suspectTimeout
 }
 
-func (s *session) isFresh() bool {
-	return s.status.AgeMs >= 0 && s.status.AgeMs < freshAge.Milliseconds()
+func (s *session) isFresh() bool { return s.isYoungerThan(freshAge) }
+
+func (s *session) isYoungerThan(limit time.Duration) bool {
+	return s.status != nil && s.status.AgeMs >= 0 && s.status.AgeMs < limit.Milliseconds()
 }
 
 func (s *session) recordLatency(sample time.Duration) {

@@ -75,6 +75,12 @@ func (m *Manager) forward(flags Flags, prefix route.Path, nextHop ids.Router, fr
 	}
 }
 
+func (m *Manager) notifyWatchers(failed *link) {
+	for prefix := range failed.takeWatchers() {
+		m.sendNotice(prefix, failed.peer)
+	}
+}
+
 func (m *Manager) sendNotice(prefix route.Path, lost ids.Router) {
 	m.Send(prefix.Reverse(), flagNotice, binary.BigEndian.AppendUint32(nil, uint32(lost)), nil)
 }

@@ -19,6 +19,11 @@ const (
 	// closeTimeout, so that a short stall costs no handshake and loses no frame.
 	silenceTimeout = 620 * time.Millisecond
 	closeTimeout   = 4 * time.Second
+	// A link that recovers from silence was only slow. Its timeout doubles, up to
+	// maxSilenceTimeout, until it has been up for dampingTime. Otherwise congestion
+	// causes path switches, which cause more congestion.
+	maxSilenceTimeout = 3 * time.Second
+	dampingTime       = 20 * time.Second
 	// A busy link needs no heartbeat, except to measure its round trip.
 	sampleInterval = 5 * time.Second
 	sampleWindow   = 30 * time.Second
@@ -39,10 +44,14 @@ type link struct {
 
 	// These fields are guarded by Manager.mutex.
 	hearsPeer, peerHears bool
+	hasBeenUp            bool
 	// announcedHearsPeer is the value of hearsPeer in the last heartbeat.
 	announcedHearsPeer      bool
 	peerIncarnation         ids.Incarnation
 	usedAt, heartbeatSentAt clock.Instant
+	// dampedTimeout replaces silenceTimeout until dampedUntil.
+	dampedTimeout time.Duration
+	dampedUntil   clock.Instant
 	// echoOffset converts this clock to the send time of the peer's last
 	// heartbeat, plus the time since it arrived.
 	echoOffset time.Duration
@@ -100,6 +109,13 @@ func (l *link) receiveHeartbeat(now clock.Instant, payload []byte) bool {
 		return true
 	}
 	return false
+}
+
+func (l *link) timeoutAt(now clock.Instant) time.Duration {
+	if now < l.dampedUntil {
+		return l.dampedTimeout
+	}
+	return silenceTimeout
 }
 
 func (l *link) isHeartbeatDue(now clock.Instant) bool {

@@ -26,6 +26,14 @@ import (
 // Controllers that are cut off from each other may name different ones.
 const maxAddressCount = 3
 
+// A draining transit router tells its watchers that its links are down, and goes
+// on forwarding. Circuits thus move away with no loss, and those with no other
+// path return after a probe. The delay lets every controller apply the change first.
+const (
+	evictionDelay    = time.Second
+	evictionInterval = 30 * time.Second
+)
+
 // Handler receives what arrives for this router.
 type Handler interface {
 	// HandleFrame must not retain body.
@@ -70,6 +78,8 @@ type Manager struct {
 	mutex    sync.Mutex
 	peers    map[ids.Router]*peer
 	tickedAt clock.Instant
+	// evictAt is 0 unless this router is draining.
+	evictAt clock.Instant
 }
 
 // NewManager returns a Manager with no peers. Its links close when ctx ends.
@@ -84,6 +94,11 @@ func (m *Manager) Configure(config *wirev1.RouterConfig) {
 	m.transit.Store(config.Transit)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !config.Draining {
+		m.evictAt = 0
+	} else if m.evictAt == 0 {
+		m.evictAt = clock.ReadProcessClock().Add(evictionDelay)
+	}
 	removed := m.peers
 	m.peers = make(map[ids.Router]*peer, len(config.Peers))
 	for _, configured := range config.Peers {
@@ -234,14 +249,18 @@ func (m *Manager) updateState(changed *link, roundTripChanged bool) {
 	if m.ctx.Err() != nil || up == wasUp && !roundTripChanged {
 		return
 	}
+	if up && !wasUp {
+		if now := clock.ReadProcessClock(); changed.hasBeenUp {
+			changed.dampedTimeout, changed.dampedUntil = min(2*changed.timeoutAt(now), maxSilenceTimeout), now.Add(dampingTime)
+		}
+		changed.hasBeenUp = true
+	}
 	if up != wasUp {
 		m.options.Logger.Info("link state changed", "peer_id", changed.peer, "up", up)
 	}
 	m.options.Handler.ReportLinks(&wirev1.LinkReport{Links: []*wirev1.LinkState{changed.describe()}})
 	if wasUp && !up {
-		for prefix := range changed.takeWatchers() {
-			m.sendNotice(prefix, changed.peer)
-		}
+		m.notifyWatchers(changed)
 		m.options.Handler.HandleLinkDown(route.Link{From: m.options.Self, To: changed.peer})
 	}
 }
@@ -253,12 +272,19 @@ func (m *Manager) Tick(now clock.Instant) {
 	// After a stall of this process, unread frames wait in the sockets.
 	stalled := now.Sub(m.tickedAt) > silenceTimeout/2
 	m.tickedAt = now
+	evict := m.evictAt != 0 && now >= m.evictAt
+	if evict {
+		m.evictAt = now.Add(evictionInterval)
+	}
 	for _, current := range *m.links.Load() {
+		if evict {
+			m.notifyWatchers(current)
+		}
 		if silence := now.Sub(current.conn.LastReceived()); !stalled {
 			if silence >= closeTimeout {
 				current.conn.Close()
 			}
-			current.hearsPeer = silence < silenceTimeout
+			current.hearsPeer = silence < current.timeoutAt(now)
 			m.updateState(current, false)
 		}
 		if current.isHeartbeatDue(now) {

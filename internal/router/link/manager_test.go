@@ -118,3 +118,15 @@ func TestWrongPreviousHopClosesTheLink(t *testing.T) {
 		t.Errorf("forwarded %d frames, expected 0", count)
 	}
 }
+
+func TestDrainingRouterWarnsWatchersAndKeepsForwarding(t *testing.T) {
+	first, middle, last := startChain(t, true)
+	path := require(route.NewPath[uint32](1, 2, 3))
+	first.Send(path, FlagWatch, []byte("before"), nil)
+	expectValue(t, last.bodies, "before")
+	middle.Configure(&wirev1.RouterConfig{Transit: true, Draining: true, Peers: []*wirev1.LinkPeer{first.peer, last.peer}})
+	middle.Tick(clock.ReadProcessClock().Add(evictionDelay))
+	expectValue(t, first.downLinks, route.Link{From: 2, To: 3})
+	first.Send(path, 0, []byte("after"), nil)
+	expectValue(t, last.bodies, "after")
+}

@@ -93,7 +93,7 @@ type Ingress struct {
 	sessionLimits map[uint64]clock.Instant
 
 	paths map[route.Path]*pathState
-	// probing holds the paths with an unanswered probe.
+	// probing holds the paths that may have an unanswered probe.
 	probing   []*pathState
 	downLinks []downLink
 	// pathsChanged says that a path broke since the last scan of all circuits.
@@ -127,6 +127,7 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 // the responsive controllers, most preferred first.
 func (t *Ingress) Tick(now clock.Instant, controllers []ControllerState) {
 	t.superviseOwners(now, controllers)
+	t.superviseProbes(now)
 	t.repairDeferred(now)
 	if now >= t.backupAt {
 		t.requestBackups(now)

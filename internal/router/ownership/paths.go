@@ -18,9 +18,13 @@ const (
 	failureMemory = 2 * time.Second
 	maxDownLinks  = 32
 	// probeInterval is the least time between two probes of one path.
-	probeInterval   = 200 * time.Millisecond
-	minProbeTimeout = 700 * time.Millisecond
-	maxTicketPaths  = 3
+	probeInterval = 200 * time.Millisecond
+	// minProbeTimeout is long, because links report real failures sooner. A late
+	// probe nearly always means congestion, which a path switch would worsen.
+	minProbeTimeout = 3 * time.Second
+	// probeRetryInterval applies to a probe that nothing waits for.
+	probeRetryInterval = time.Second
+	maxTicketPaths     = 3
 	// watchDelay spares short circuits the frame that registers their backup.
 	watchDelay = time.Second
 	// watchLifetime renews a registration with every second check.
@@ -46,8 +50,9 @@ type pathState struct {
 	brokenNonce       uint64
 	acknowledgedNonce uint64
 	probedAt          clock.Instant
-	// probeDeadline is 0 unless the path is in Ingress.probing.
+	// probeDeadline is 0 unless a probe is unanswered.
 	probeDeadline clock.Instant
+	inProbing     bool
 }
 
 type downLink struct {
@@ -217,8 +222,10 @@ func (t *Ingress) probePath(now clock.Instant, path *pathState) {
 	path.probedAt = now
 	if path.probeDeadline == 0 {
 		path.probeDeadline = now.Add(max(minProbeTimeout, 4*path.roundTrip))
+	}
+	if !path.inProbing {
+		path.inProbing = true
 		t.probing = append(t.probing, path)
-		t.scheduleWake(now.Add(probeInterval))
 	}
 	t.lastNonce++
 	t.sendFrame(now, path, Frame{Kind: KindProbe, Incarnation: t.incarnation, Sequence: t.lastNonce})
@@ -227,32 +234,36 @@ func (t *Ingress) probePath(now clock.Instant, path *pathState) {
 // superviseProbes repeats unanswered probes, and gives up at their deadline.
 func (t *Ingress) superviseProbes(now clock.Instant) {
 	t.probing = slices.DeleteFunc(t.probing, func(path *pathState) bool {
-		if now >= path.probeDeadline {
+		switch {
+		case path.probeDeadline == 0 || path.referenceCount == 0:
+		case now >= path.probeDeadline:
 			t.markBroken(now, path)
 			path.probeDeadline = 0
-			return true
+		default:
+			if now.Sub(path.probedAt) >= probeRetryInterval {
+				t.probePath(now, path)
+			}
+			return false
 		}
-		t.probePath(now, path)
-		t.scheduleWake(min(path.probeDeadline, path.probedAt.Add(probeInterval)))
-		return false
+		path.inProbing = false
+		return true
 	})
+	if t.pathsChanged {
+		t.scheduleWake(now)
+	}
 }
 
 func (t *Ingress) handleProbeAck(now clock.Instant, path *pathState, nonce uint64) {
 	if nonce > t.lastNonce || nonce <= path.acknowledgedNonce {
 		return
 	}
-	path.acknowledgedNonce = nonce
-	if path.probeDeadline != 0 {
-		path.probeDeadline = 0
-		t.probing = slices.DeleteFunc(t.probing, func(other *pathState) bool { return other == path })
-	}
+	path.acknowledgedNonce, path.probeDeadline = nonce, 0
 	if path.broken && nonce > path.brokenNonce {
 		path.broken = false
 		t.downLinks = slices.DeleteFunc(t.downLinks, func(down downLink) bool { return path.route.Contains(down.link) })
 	}
 	path.watched = !path.broken
 	if len(t.urgent) > 0 {
-		t.scheduleWake(now)
+		t.scheduleWake(now.Add(wakeGranularity))
 	}
 }

@@ -46,7 +46,6 @@ type repairState struct {
 // Wake handles due retries and broken paths.
 func (t *Ingress) Wake(now clock.Instant) {
 	t.wakeAt = never
-	t.superviseProbes(now)
 	if t.pathsChanged {
 		t.pathsChanged = false
 		t.classifyCircuits(now)

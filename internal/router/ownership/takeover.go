@@ -22,6 +22,9 @@ const (
 	// releaseInterval lets closed circuits share one message.
 	releaseInterval    = 500 * time.Millisecond
 	delegateRetryDelay = 200 * time.Millisecond
+	// maxTakeoverDelay spreads the delegations of the routers that lost one
+	// controller, so that they do not queue ahead of dials at its successor.
+	maxTakeoverDelay = 2 * time.Second
 )
 
 // ControllerState is the router's view of a responsive controller.
@@ -30,7 +33,7 @@ type ControllerState struct {
 	// Connection changes with each new control connection, after which the
 	// controller may have lost records.
 	Connection uint64
-	// Fresh says that the controller missed fewer than five lease renewals.
+	// Fresh is false if the controller missed five lease renewals while another is current.
 	Fresh           bool
 	CanLogin        bool
 	Index           uint64
@@ -135,6 +138,9 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 	for _, owner := range t.owners {
 		unfit := !owner.responsive || owner.isLagging(now) || successor != nil && successor.state.Fresh && !owner.state.Fresh
 		if unfit && successor != nil && successor != owner && owner.circuitCount > 0 {
+			if !owner.responsive && len(successor.delegations) == 0 {
+				successor.delegateAt = now.Add(t.drawJitter(maxTakeoverDelay))
+			}
 			t.takeOver(owner, successor)
 		} else if slices.Contains(returned, owner) && (owner.mayHoldRecords || owner.circuitCount > 0) {
 			t.takeOver(owner, owner)
