@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	// quorumTimeout is how long a request outlives its arrival or the last proof of quorum.
-	quorumTimeout = 700 * time.Millisecond
+	// quorumTimeout is how long a request outlives its arrival or the last proof of
+	// quorum. It leaves half of the promised second for the client to find a live controller.
+	quorumTimeout = 450 * time.Millisecond
+	// inFlightTimeout replaces it for a forwarded write, whose last proof can be one
+	// round interval and two round trips old while there is quorum.
+	inFlightTimeout = 600 * time.Millisecond
 	// MaxWriteDuration and maxReadDuration end a request even while there is quorum.
 	MaxWriteDuration = 15 * time.Second
 	maxReadDuration  = 3 * time.Second
@@ -311,15 +315,15 @@ func (c *Core) expireRequests() {
 
 func (c *Core) checkDeadline(request *openRequest) {
 	elapsed := c.now.Sub(request.arrivedAt)
-	lostQuorum := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt)) >= quorumTimeout
+	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
 	var err error
 	switch {
-	case request.proposal == nil && lostQuorum:
+	case request.proposal == nil && unprovedFor >= quorumTimeout:
 		err = c.explainRefusal()
 	case request.proposal == nil && elapsed >= maxReadDuration:
 		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
 	case request.proposal == nil:
-	case lostQuorum:
+	case unprovedFor >= inFlightTimeout:
 		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
 	case elapsed >= MaxWriteDuration:
 		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
