@@ -40,6 +40,9 @@ func (s *Scope) AddService(id ids.Service) {
 // AddAuthorizedAfter selects the circuits that were authorized at a greater index.
 func (s *Scope) AddAuthorizedAfter(index uint64) { s.minIndex, s.nonEmpty = index+1, true }
 
+// IsAll reports whether s selects every circuit.
+func (s *Scope) IsAll() bool { return s.all }
+
 // IsEmpty reports whether s selects nothing.
 func (s *Scope) IsEmpty() bool { return !s.nonEmpty }
 

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -18,24 +20,43 @@ const (
 	warmUpDuration = 5 * time.Second
 )
 
-// openCircuit authorizes, routes and records a new circuit. The caller holds the ingress's mutex.
-func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
+// dialBuffers holds what a dial would otherwise allocate. A reply that points
+// into it must be marshaled before it returns to the pool.
+type dialBuffers struct {
+	route    routing.Route
+	paths    [2]wirev1.Path
+	pathList [2]*wirev1.Path
+	reply    wirev1.DialReply
+	body     wirev1.ControllerMessage_Dial
+	message  wirev1.ControllerMessage
+}
+
+var dialBufferPool = sync.Pool{New: func() any {
+	buffers := &dialBuffers{}
+	buffers.pathList = [2]*wirev1.Path{&buffers.paths[0], &buffers.paths[1]}
+	buffers.body.Dial, buffers.message.Body = &buffers.reply, &buffers.body
+	return buffers
+}}
+
+// openCircuit authorizes, routes and records a new circuit, and fills in
+// buffers.message. The caller holds the ingress's mutex.
+func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest, buffers *dialBuffers) error {
 	g := c.gateway
 	grant, err := g.authority.AuthorizeDial(state, c.id, dial)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	service := ids.Service(grant.Service.Id)
-	route, err := g.network.FindRoute(state, c.id, service, dial)
-	if err != nil {
+	route := &buffers.route
+	if *route, err = g.network.FindRoute(state, c.id, service, dial); err != nil {
 		if g.isWarmingUp() {
 			err = state.NewError(apierror.NotReady, "routers are still connecting: %v", err)
 		}
-		return nil, err
+		return err
 	}
 	key := g.network.FindTicketKey(route.Egress)
 	if key == nil {
-		return nil, state.NewError(apierror.UnknownKey, "router_id=%d has no usable exchange key", route.Egress)
+		return state.NewError(apierror.UnknownKey, "router_id=%d has no usable exchange key", route.Egress)
 	}
 	opened := circuit.Circuit{
 		Sequence: dial.Sequence,
@@ -46,9 +67,10 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest) (*
 		Path: route.Primary.Routers(),
 	}
 	if err := c.ingress.table.Put(&opened, auth.Allowed); err != nil {
-		return nil, err
+		return err
 	}
-	paths := []*wirev1.Path{{Routers: route.Primary.Routers()}, {Routers: route.Backup.Routers()}}
+	paths := buffers.pathList[:]
+	paths[0].Routers, paths[1].Routers = route.Primary.Routers(), route.Backup.Routers()
 	if route.Backup.IsEmpty() {
 		paths = paths[:1]
 	}
@@ -74,7 +96,8 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest) (*
 	if grant.Service.CloseOnSessionExpiry {
 		ticket.SessionExpiryMs = grant.SessionExpiry.UnixMilli()
 	}
-	return &wirev1.DialReply{SealedTicket: key.Seal(&ticket)}, nil
+	buffers.reply.SealedTicket = key.AppendSealed(buffers.reply.SealedTicket[:0], &ticket)
+	return nil
 }
 
 // isWarmingUp reports whether missing presence may only be late.

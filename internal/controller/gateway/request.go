@@ -98,8 +98,9 @@ func (r *request) runCircuitRequest() {
 	state := c.gateway.authority.ReadState()
 	switch body := r.message.Body.(type) {
 	case *wirev1.RouterMessage_Dial:
-		reply, err := c.openCircuit(&state, body.Dial)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, err)
+		buffers := dialBufferPool.Get().(*dialBuffers)
+		r.respond(&state, &buffers.message, c.openCircuit(&state, body.Dial, buffers))
+		dialBufferPool.Put(buffers)
 	case *wirev1.RouterMessage_Delegate:
 		reply, err := c.adoptCircuits(&state, body.Delegate)
 		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Delegate{Delegate: reply}}, err)

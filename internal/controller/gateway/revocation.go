@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
@@ -18,6 +19,8 @@ const (
 	maxSweepPause = 500 * time.Millisecond
 	// revokeInterval is how often an unreleased revocation is repeated.
 	revokeInterval = time.Second
+	// recordsPerSweeper is what one processor scans in about a third of a second.
+	recordsPerSweeper = 4_000_000
 )
 
 // newAccessCheck judges circuits of ingress, which is 0 if unknown.
@@ -49,6 +52,7 @@ func (g *Gateway) revalidateAccesses(state *auth.State, egress ids.Router, reval
 // runSweepLoop revokes the circuits that each change after swept no longer allows.
 func (g *Gateway) runSweepLoop(swept auth.State) {
 	var sweptAt time.Time
+	var recordCount atomic.Int64
 	g.runOnChange(g.sweepTrigger, maxSweepPause, func() {
 		current := g.authority.ReadState()
 		scope := computeScope(&swept, &current)
@@ -57,12 +61,18 @@ func (g *Gateway) runSweepLoop(swept auth.State) {
 			return
 		}
 		sweptAt = time.Now()
+		// A burst on many processors shows in the dials' p99, so a sweep takes only as many as it needs.
+		sweeperCount := max(1, runtime.GOMAXPROCS(0)/2)
+		if !scope.IsAll() {
+			sweeperCount = min(sweeperCount, 1+int(recordCount.Load()/recordsPerSweeper))
+		}
+		recordCount.Store(0)
 		ingresses := g.listIngresses()
 		var sweepers sync.WaitGroup
-		for part := range slices.Chunk(ingresses, 1+len(ingresses)/max(1, runtime.GOMAXPROCS(0)/2)) {
+		for part := range slices.Chunk(ingresses, 1+len(ingresses)/sweeperCount) {
 			sweepers.Go(func() {
 				for _, router := range part {
-					g.sweepIngress(router, scope)
+					recordCount.Add(int64(g.sweepIngress(router, scope)))
 				}
 			})
 		}
@@ -94,7 +104,7 @@ func computeScope(previous, current *auth.State) *circuit.Scope {
 	return scope
 }
 
-func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) {
+func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) (recordCount int) {
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
 	state := g.authority.ReadState()
@@ -105,12 +115,13 @@ func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) {
 	for batch := range slices.Chunk(revoked, maxBatchLength) {
 		// What does not fit now is sent by the next sweep.
 		if router.conn == nil || router.conn.wire.QueueSize() > maxQueueSize {
-			return
+			break
 		}
 		router.conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revoke{
 			Revoke: &wirev1.Revoke{Index: state.Snapshot.Index(), Circuits: batch},
 		}})
 	}
+	return router.table.Len()
 }
 
 func (g *Gateway) countRevocations(routerName string, count int, index uint64) {
