@@ -2,9 +2,9 @@
 // they cannot serve in time.
 //
 // Classes share the workers by weight. Within a class, lanes take turns, so a
-// router with a long backlog delays only itself. Because the number of busy
-// goroutines is fixed, Go's run queues stay short, and overload does not delay
-// consensus or heartbeats.
+// router with a long backlog delays only itself. Work outside the workers is
+// limited by the poll delay, so overload delays consensus and heartbeats by
+// tens of milliseconds, not by the backlog.
 package schedule
 
 import (
