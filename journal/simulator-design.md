@@ -51,7 +51,11 @@ more cores on each machine. The layout's role weights come from these figures an
 
 - A rebooted controller answered `LEASE_EXPIRED` before it knew its age, and devices took that as final: 3 failed connects in the
   reference scenario, and 755 when all five lost power.
-- A linearizable read waited 5 s when its controller died in mid-request (`random-faults.yaml`, seed 1).
+- A linearizable read waited 5 s when its controller died in mid-request (`random-faults.yaml`, seed 1). After the first
+  fix the same seed at scale 0.4 showed one of 1.1 s. Seeds 2 to 5 passed.
 - Both survivors' leases turned stale a moment apart, which moved 218,000 circuits a second time at scale 0.15.
 - Under processor saturation, timeouts were taken for failures: 45,000 path switches and 18,000 takeovers a second with no
   fault active, for 48 s.
+
+`default-limits.yaml` ran for its 25 minutes and passed: logins stopped at about 10.5 minutes, 10 minutes after the cut, every connect
+failed from 20.5 minutes until the majority returned, and all 60 probe streams kept flowing.
