@@ -1,0 +1,199 @@
+package promises
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+// convergenceTimeout bounds the waits for which the product promises no shorter limit.
+const convergenceTimeout = 60 * time.Second
+
+const (
+	// echoService has two SDK hosts, and tunnelService has one `holdfast host`.
+	echoService   = "echo"
+	tunnelService = "tunnel"
+	// forbiddenClient has no policy.
+	forbiddenClient = "visitor"
+)
+
+const baseManifest = `
+{kind: Service, name: echo, attributes: [hosted]}
+---
+{kind: Service, name: tunnel, attributes: [hosted]}
+---
+{kind: Policy, name: dial, action: dial, identities: {any_of: [device]}, services: {any_of: [hosted, register]}}
+---
+{kind: Policy, name: bind, action: bind, identities: {any_of: [host]}, services: {any_of: [hosted]}}
+`
+
+// cluster is one `holdfast dev`, its hosts and its clients.
+type cluster struct {
+	AdminIdentity string  `json:"admin_identity"`
+	CAFile        string  `json:"ca_file"`
+	Controllers   []*node `json:"controllers"`
+	Routers       []*node `json:"routers"`
+
+	recorder     `json:"-"`
+	t            *testing.T
+	directory    string
+	hosts        []*node
+	admin        []endpoint
+	devices      []*sdk.Client
+	proxyAddress string
+	lastID       atomic.Uint64
+	// workload ends when the clients must stop.
+	workload     context.Context
+	stopWorkload context.CancelFunc
+	workers      sync.WaitGroup
+}
+
+func startCluster(t *testing.T, directory string, limit time.Duration) *cluster {
+	c := &cluster{t: t, directory: directory}
+	c.startTime, c.Limit = time.Now(), limit
+	c.workload, c.stopWorkload = context.WithCancel(context.Background())
+	c.requireNoError(os.MkdirAll(c.resolvePath("logs"), 0o700))
+	c.startProcess("dev", binaryPath, "dev", "--dir", directory, "--session-ttl", limit.String(), "--max-isolation", limit.String())
+	c.requireNoError(waitUntil(convergenceTimeout, func() error {
+		content, err := os.ReadFile(c.resolvePath("cluster.json"))
+		return errors.Join(err, json.Unmarshal(content, c))
+	}))
+	for role, nodes := range map[role][]*node{roleController: c.Controllers, roleRouter: c.Routers} {
+		for _, n := range nodes {
+			process, err := os.FindProcess(n.PID)
+			c.requireNoError(err)
+			n.role, n.process = role, process
+			t.Cleanup(func() { n.terminate(syscall.SIGKILL) })
+		}
+	}
+	c.admin = c.openEndpoints(c.AdminIdentity)
+	_, err := c.runAsAdmin(baseManifest, "apply", "-f", "-")
+	c.requireNoError(err)
+	c.startHosts()
+	for index := range 3 {
+		// Each device prefers another ingress.
+		routers := []string{"edge-1", "edge-2", "edge-3", "edge-1", "edge-2"}[index : index+3]
+		c.devices = append(c.devices, c.openClient(fmt.Sprintf("device-%d", index), "device", sdk.WithRouters(routers...)))
+	}
+	return c
+}
+
+func (c *cluster) startHosts() {
+	for _, name := range []string{"host-1", "host-2"} {
+		c.hosts = append(c.hosts, c.startProcess(name, os.Args[0], hostArgument, c.enroll(name, "host"), c.resolvePath(hostEventFile)))
+	}
+	target, err := net.Listen("tcp", "127.0.0.1:0")
+	c.requireNoError(err)
+	c.t.Cleanup(func() { target.Close() })
+	go serveConnections(target, func(event hostEvent) { appendEvent(&c.recorder, &c.HostEvents, event) })
+	c.hosts = append(c.hosts, c.startProcess("host-3", binaryPath, "host", "--identity", c.enroll("host-3", "host"),
+		"--service", tunnelService, "--target", target.Addr().String(), "--health-interval", "0"))
+
+	// The proxy gets a loopback port that was free a moment ago.
+	reservation, err := net.Listen("tcp", "127.0.0.1:0")
+	c.requireNoError(err)
+	c.proxyAddress = reservation.Addr().String()
+	identityFile := c.enroll("proxy", "device")
+	reservation.Close()
+	c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress)
+}
+
+func (c *cluster) startProcess(name string, command ...string) *node {
+	n := &node{Name: name, Command: command, role: roleHost}
+	c.requireNoError(n.start(c.resolvePath("logs")))
+	c.t.Cleanup(func() { n.terminate(syscall.SIGKILL) })
+	return n
+}
+
+func (c *cluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) resolvePath(name string) string { return filepath.Join(c.directory, name) }
+
+func (c *cluster) runAsAdmin(input string, arguments ...string) ([]byte, error) {
+	return runHoldfast(input, append([]string{"--identity", c.AdminIdentity, "-o", "json"}, arguments...)...)
+}
+
+// enroll creates an identity and returns its identity file.
+func (c *cluster) enroll(name, attribute string) string {
+	path := c.resolvePath(name + ".identity")
+	c.requireNoError(waitUntil(convergenceTimeout, func() error {
+		if _, err := c.runAsAdmin(formatIdentity(name, attribute), "apply", "-f", "-"); err != nil {
+			return err
+		}
+		var enrollment struct{ Token string }
+		output, err := c.runAsAdmin("", "enrollment", "create", "--for", name)
+		if err := errors.Join(err, json.Unmarshal(output, &enrollment)); err != nil {
+			return err
+		}
+		_, err = runHoldfast(enrollment.Token, "enroll", "--token", "-", "--out", path)
+		return err
+	}))
+	return path
+}
+
+func formatIdentity(name, attribute string) string {
+	return fmt.Sprintf("kind: Identity\nname: %s\nattributes: [%s]\n", name, attribute)
+}
+
+func (c *cluster) openClient(name, attribute string, options ...sdk.Option) *sdk.Client {
+	client, err := sdk.Open(context.Background(), c.enroll(name, attribute), options...)
+	c.requireNoError(err)
+	c.t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func (c *cluster) fetchStatus(controller endpoint) (status *apiv1.ClusterStatus, result call) {
+	result = c.performCall("status", controller.name, func(ctx context.Context) (err error) {
+		status, err = controller.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
+		return err
+	})
+	return status, result
+}
+
+// checkHealth requires five ready voters that every router is connected to, and working dials.
+func (c *cluster) checkHealth() error {
+	for _, controller := range c.admin {
+		status, result := c.fetchStatus(controller)
+		if !status.GetQuorum() || status.GetFailureTolerance() != 2 || len(status.GetPendingBlocks()) > 0 ||
+			!slices.ContainsFunc(status.GetMembers(), func(member *apiv1.MemberStatus) bool {
+				return member.Name == controller.name && member.Ready && member.Voter && int(member.RouterCount) == len(c.Routers)
+			}) {
+			return fmt.Errorf("%s is not healthy: %s %v", controller.name, result.Message, status)
+		}
+	}
+	return c.checkDials()
+}
+
+func (c *cluster) checkDials() error {
+	for _, device := range c.devices {
+		for _, service := range []string{echoService, tunnelService} {
+			if result := c.performDial(device, service); result.Code != codeOK {
+				return fmt.Errorf("%s cannot dial %s: %s", device.Name(), service, result.Message)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) selectRouters(prefix string) []*node {
+	return slices.DeleteFunc(slices.Clone(c.Routers), func(n *node) bool { return !strings.HasPrefix(n.Name, prefix) })
+}

@@ -1,0 +1,137 @@
+// Package promises checks docs/guarantees.md from outside. It runs the holdfast binary under load and seeded faults,
+// records what each client sends and receives, and verifies that record. It imports nothing from internal/.
+package promises
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed       = flag.Uint64("seed", 1, "first seed")
+	seedCount       = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at once")
+	randomDuration  = flag.Duration("duration", 0, "time spent on random episodes, besides the required ones")
+	leaseLimit      = flag.Duration("limit", 0, "session_ttl and max_isolation; by default 10s for odd seeds and 10m for even ones")
+	outputDirectory = flag.String("output", "", "absolute directory that keeps each seed's logs, data and history.json")
+)
+
+// binaryPath is built from source unless HOLDFAST_BINARY names an installed binary.
+var binaryPath = os.Getenv("HOLDFAST_BINARY")
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == hostArgument {
+		if err := runHost(os.Args[2], os.Args[3]); err != nil {
+			panic(err)
+		}
+		return
+	}
+	if binaryPath == "" {
+		directory, err := os.MkdirTemp("", "holdfast-promises-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(directory)
+		binaryPath = filepath.Join(directory, "holdfast")
+		if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/holdfast").CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("go build: %v\n%s", err, output))
+		}
+	}
+	m.Run()
+}
+
+func TestPromises(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed)
+		})
+	}
+}
+
+func runSeed(t *testing.T, seed uint64) {
+	directory := t.TempDir()
+	if *outputDirectory != "" {
+		directory = filepath.Join(*outputDirectory, fmt.Sprint("seed-", seed))
+		if _, err := os.Stat(directory); err == nil {
+			t.Fatalf("%s exists, expected a new directory", directory)
+		}
+	}
+	limit := *leaseLimit
+	if limit == 0 {
+		limit = []time.Duration{10 * time.Minute, 10 * time.Second}[seed%2]
+	}
+	c := startCluster(t, directory, limit)
+	c.requireNoError(waitUntil(convergenceTimeout, c.checkHealth))
+	defer c.workers.Wait()
+	defer c.stopWorkload()
+	c.startControlWorkload(seed)
+	c.startTrafficWorkload(seed)
+
+	healthy := (&injector{c, rand.New(rand.NewPCG(seed, 0))}).runEpisodes()
+	c.stopWorkload()
+	c.workers.Wait()
+	if healthy {
+		c.settleWrites()
+		c.expectEventually(checkConvergence, "no controller holds a closed circuit", convergenceTimeout, c.checkNoCircuits)
+	}
+	c.loadHostEvents()
+	c.reportVerdicts()
+}
+
+// runEpisodes reports whether the cluster converged after every episode.
+func (j *injector) runEpisodes() bool {
+	runEpisode := func(e episode) bool {
+		j.logEvent("episode: %s", e.name)
+		e.run(j)
+		return j.waitForHealth()
+	}
+	for _, index := range j.random.Perm(len(requiredEpisodes)) {
+		if !runEpisode(requiredEpisodes[index]) {
+			return false
+		}
+	}
+	for end := j.readClock() + *randomDuration; j.readClock() < end; {
+		if !runEpisode(chooseOne(j.random, randomEpisodes...)) {
+			return false
+		}
+	}
+	return runEpisode(episode{"forced recovery", (*injector).runForcedRecovery})
+}
+
+func (c *cluster) checkNoCircuits() error {
+	for _, controller := range c.admin {
+		if circuitCount := c.recordOwners(controller); circuitCount != 0 {
+			return fmt.Errorf("%s has circuit_count=%d", controller.name, circuitCount)
+		}
+	}
+	return nil
+}
+
+func (c *cluster) reportVerdicts() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if *outputDirectory != "" {
+		content, err := json.Marshal(&c.history)
+		c.requireNoError(err)
+		c.requireNoError(os.WriteFile(c.resolvePath("history.json"), content, 0o600))
+	}
+	c.t.Logf("limit=%s faults=%d writes=%d reads=%d logins=%d dials=%d streams=%d revocations=%d recoveries=%d", c.Limit,
+		len(c.Faults), len(c.Writes), len(c.Reads), len(c.Logins), len(c.Dials), len(c.Streams), len(c.Revocations), len(c.Recoveries))
+	for _, v := range verifyHistory(&c.history) {
+		c.t.Logf("%-18s %-7s event_count=%d violation_count=%d", v.name, v.computeStatus(), v.eventCount, len(v.violations))
+		for _, violation := range v.violations[:min(len(v.violations), 5)] {
+			c.t.Errorf("VIOLATION %s: %s", v.name, violation)
+		}
+		// No run outlasts the default limits.
+		if v.computeStatus() == statusNotRun && (v.name != "P4 lease expiry" || c.Limit < time.Minute) {
+			c.t.Errorf("%s saw no relevant event", v.name)
+		}
+	}
+}
