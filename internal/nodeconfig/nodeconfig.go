@@ -8,10 +8,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"strconv"
 
 	"github.com/goccy/go-yaml"
+
+	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
 
 // Version is the version of both file formats.
@@ -139,10 +140,11 @@ func (n Node) prepareForSave() Node {
 	return n
 }
 
+// writeFile syncs the file, because a node cannot start from one that a power loss has emptied.
 func writeFile[Config Controller | Router](path string, config Config) error {
 	content, err := yaml.Marshal(config)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return os.WriteFile(path, content, 0o644)
+	return pki.WritePrivateFile(path, content)
 }

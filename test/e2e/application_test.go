@@ -75,8 +75,13 @@ func TestPingShowsPathAndDrainAvoidsRouter(t *testing.T) {
 	c.runAs("visitor", "ping", "wms").requireExit(exitPermissionDenied)
 
 	stream := startStream(t, service.proxyAddress)
-	drained := c.waitForTransitCircuit().Path[1]
+	original := c.waitForTransitCircuit()
+	drained := original.Path[1]
 	c.runAsAdmin("router", "drain", drained).requireExit(0)
+	c.waitForCircuit("the open circuit leaves the drained router", func(circuit listItem) bool {
+		return circuit.ID == original.ID && !slices.Contains(circuit.Path, drained)
+	})
+	stream.requireProgress("the stream flows on its new path")
 	c.waitForQuorum(c.Controllers...)
 	for range 5 {
 		if path := pingService(); slices.Contains(path, drained) {
