@@ -69,7 +69,7 @@ func (r *renewal) renew(through *connection) error {
 		return err
 	}
 	return r.updateCredentials(func(credentials *pki.Credentials) (*pki.Credentials, error) {
-		return credentials.WithChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
+		return credentials.WithRelayedChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
 	})
 }
 

@@ -245,7 +245,7 @@ func (c *Credentials) readLeaf() (leaf *x509.Certificate, hosts []string, err er
 func MergeDER(first, second [][]byte) [][]byte {
 	merged := slices.Clone(first)
 	for _, root := range second {
-		if !slices.ContainsFunc(merged, func(other []byte) bool { return slices.Equal(root, other) }) {
+		if !containsDER(merged, root) {
 			merged = append(merged, root)
 		}
 	}

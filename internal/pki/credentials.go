@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -85,6 +86,18 @@ func (c *Credentials) WithChain(chain, roots [][]byte) (*Credentials, error) {
 	result := *c
 	result.Chain, result.Roots = chain, roots
 	return &result, nil
+}
+
+// WithRelayedChain is WithChain for a renewal that a router has relayed, and so
+// may have altered. It keeps only the roots that c trusts or that one of those has cross-signed.
+func (c *Credentials) WithRelayedChain(chain, roots [][]byte) (*Credentials, error) {
+	certificates, err := parseChain(chain)
+	if err != nil {
+		return nil, err
+	}
+	return c.WithChain(chain, slices.DeleteFunc(slices.Clone(roots), func(root []byte) bool {
+		return !containsDER(c.Roots, root) && !isCrossSigned(root, certificates, c.Roots)
+	}))
 }
 
 // PublicKey returns the public half of Key.

@@ -214,3 +214,22 @@ func BenchmarkVerifyChain(b *testing.B) {
 		})
 	}
 }
+
+func TestRelayedChainAddsOnlyCrossSignedRoots(t *testing.T) {
+	root, controller, device := createCluster()
+	rotated := rotateRoot(root, controller)
+	renewed := must(rotated.IssueCredentials(RoleIdentity, device.ID, device.Name, device.Key, issueTime))
+	// The holder of an intermediate's key can also make it a self-signed root.
+	template := newAuthorityTemplate(root.ClusterID, "intermediate as a root", issueTime)
+	selfSigned := must(signCertificate(template, template, controller.Issuer.key.Public(), controller.Issuer.key))
+	offered := append([][]byte{must(NewRoot(issueTime)).Certificate, selfSigned.Raw}, renewed.Roots...)
+	if roots := must(device.WithRelayedChain(renewed.Chain, offered)).Roots; !reflect.DeepEqual(roots, renewed.Roots) {
+		t.Errorf("root_count=%d, expected the successor and the previous root", len(roots))
+	}
+	if roots := must(device.WithRelayedChain(device.Chain, offered)).Roots; !reflect.DeepEqual(roots, device.Roots) {
+		t.Errorf("without a cross certificate: root_count=%d, expected the previous root", len(roots))
+	}
+	if roots := must(device.WithRelayedChain(renewed.Chain, renewed.Roots[:1])).Roots; !reflect.DeepEqual(roots, renewed.Roots[:1]) {
+		t.Errorf("after retirement: root_count=%d, expected the successor", len(roots))
+	}
+}

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"fmt"
@@ -46,7 +45,7 @@ func (c *Credentials) ClientTLS(protocol string, expectedRole Role) *tls.Config 
 		if err != nil {
 			return err
 		}
-		if peer.Role == RoleController && c.isIssuerRevoked(peer.IssuerKey) {
+		if peer.Role == RoleController && containsDER(c.RevokedIssuers, peer.IssuerKey) {
 			return fmt.Errorf("%w: the issuer of %q belongs to a removed controller", ErrUntrusted, peer.Name)
 		}
 		return checkRole(peer, expectedRole)
@@ -118,10 +117,6 @@ func (c *Credentials) VerifyPeer(state tls.ConnectionState) (Peer, error) {
 		return Peer{}, err
 	}
 	return peer, nil
-}
-
-func (c *Credentials) isIssuerRevoked(issuerKey []byte) bool {
-	return slices.ContainsFunc(c.RevokedIssuers, func(revoked []byte) bool { return bytes.Equal(revoked, issuerKey) })
 }
 
 func checkRole(peer Peer, expectedRole Role) error {

@@ -82,6 +82,23 @@ func leadsToRoot(issuers []*x509.Certificate, rootDER []byte) bool {
 	return false
 }
 
+// isCrossSigned reports whether rootDER is self-signed, and chain holds a
+// certificate in which one of trusted names its key as a root's.
+func isCrossSigned(rootDER []byte, chain []*x509.Certificate, trusted [][]byte) bool {
+	root, err := x509.ParseCertificate(rootDER)
+	if err != nil || root.CheckSignatureFrom(root) != nil {
+		return false
+	}
+	return slices.ContainsFunc(chain, func(cross *x509.Certificate) bool {
+		return cross.IsCA && !cross.MaxPathLenZero && slices.Equal(cross.RawSubjectPublicKeyInfo, root.RawSubjectPublicKeyInfo) &&
+			slices.ContainsFunc(trusted, func(signer []byte) bool { return leadsToRoot([]*x509.Certificate{cross}, signer) })
+	})
+}
+
+func containsDER(list [][]byte, der []byte) bool {
+	return slices.ContainsFunc(list, func(other []byte) bool { return slices.Equal(der, other) })
+}
+
 // Fingerprint is the SHA-256 digest of a root's DER SubjectPublicKeyInfo. A
 // cross-signed copy of a root has the same one.
 type Fingerprint [sha256.Size]byte
