@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -130,17 +131,22 @@ func (c *Client) Close() error {
 }
 
 // Shutdown waits until the peers have acknowledged the data of every closed
-// connection, or until ctx ends, and then calls Close.
+// connection, or until ctx ends, and then calls Close. It also reports the
+// closed connections that are reset while it waits.
 func (c *Client) Shutdown(ctx context.Context) error {
 	defer c.Close()
+	var failures []error
 	for _, conn := range c.listStreams() {
 		for conn.IsLingering() {
 			if err := c.sleep(ctx, 5*time.Millisecond); err != nil {
 				return fmt.Errorf("deliver queued data to %s: %w", conn.RemoteAddr(), err)
 			}
 		}
+		if err := conn.CloseError(); err != nil {
+			failures = append(failures, fmt.Errorf("deliver queued data to %s: %w", conn.RemoteAddr(), err))
+		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func (c *Client) listStreams() []*stream.Conn {

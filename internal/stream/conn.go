@@ -252,6 +252,17 @@ func (c *Conn) IsLingering() bool {
 	return c.closed && c.failure == nil
 }
 
+// CloseError returns why a stream was reset after Close, or nil. A peer that
+// closes the stream needs no more data, so that is no error.
+func (c *Conn) CloseError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.closed || errors.Is(c.failure, errPeerClosed) {
+		return nil
+	}
+	return c.failure
+}
+
 // LocalAddr returns the client's identity name, or the host's service name.
 func (c *Conn) LocalAddr() net.Addr { return c.local }
 
