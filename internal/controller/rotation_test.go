@@ -69,7 +69,7 @@ func TestRootRotation(t *testing.T) {
 	for index := range c.controllers {
 		device := c.connect(scanner, index)
 		waitUntil(t, "the controller issues under the new root", func() bool {
-			return discard(scanner.WithChain(must(device.RenewCertificate(ctx)).Chain, newRoots)) == nil
+			return discard(scanner.WithChain(retryTransient(t, device.RenewCertificate).Chain, newRoots)) == nil
 		})
 		if !must(c.connect(forgotten, index).Login(ctx, "")).RenewCertificate {
 			t.Error("a login with a certificate of the old root does not ask for renewal")

@@ -5,6 +5,7 @@ package audit
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -63,6 +64,10 @@ func (l *Log) Record(event *apiv1.AuditEvent, outcome error) {
 			event.Detail += ": "
 		}
 		event.Detail += failure.Message
+	}
+	// Routers relay a device's text unchecked, and protobuf refuses to encode invalid UTF-8.
+	for _, text := range []*string{&event.Actor, &event.Target, &event.Detail} {
+		*text = strings.ToValidUTF8(*text, "\uFFFD")
 	}
 	for _, subscription := range *l.subscribers.Load() {
 		select {

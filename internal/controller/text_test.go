@@ -1,0 +1,37 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+func TestInvalidUTF8DoesNotEndAuditStream(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startNetwork()
+	device := sdk.New(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	defer device.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	errDelivered, result := errors.New("the denial is delivered"), make(chan error, 1)
+	go func() {
+		result <- c.admin.WatchAudit(ctx, func(event *apiv1.AuditEvent) error {
+			if event.Target == "echo\uFFFD" {
+				return errDelivered
+			}
+			return nil
+		})
+	}()
+	waitUntil(t, "the audit stream ends", func() bool {
+		_, err := device.Dial(ctx, "echo\xff")
+		requireCode(t, "dial", err, apierror.PermissionDenied)
+		return len(result) > 0
+	})
+	if err := <-result; !errors.Is(err, errDelivered) {
+		t.Errorf("error=%v, expected the denial's event", err)
+	}
+}
