@@ -1,0 +1,170 @@
+package router_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// readUntilClosed returns the number of bytes that the router sent before it closed conn.
+func readUntilClosed(t *testing.T, description string, conn net.Conn, timeout time.Duration) int64 {
+	t.Helper()
+	_ = conn.SetReadDeadline(time.Now().Add(timeout))
+	size, err := io.Copy(io.Discard, conn)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("%s: the connection is open after %s", description, timeout)
+	}
+	return size
+}
+
+// replaceKey returns a certificate of this cluster for the subject of credentials and a key that is not enrolled.
+func (f *fixture) replaceKey(credentials *pki.Credentials) *pki.Credentials {
+	return must(f.plan.Controllers[0].IssueCredentials(credentials.Role, credentials.ID, credentials.Name, pki.GenerateKey(), time.Now()))
+}
+
+// connectLink returns a link from the router "edge" on which a heartbeat has arrived.
+func (f *fixture) connectLink() (conn net.Conn) {
+	f.waitUntil("the router accepts its neighbor", func() bool {
+		conn = f.dialRouter(f.issueCredentials(pki.RoleRouter, "edge"), wire.ProtocolLink)
+		_, err := conn.Read(make([]byte, 1))
+		return err == nil
+	})
+	return conn
+}
+
+// expectAuthorizedDial requires that a dial fails only in routing, because no host is bound.
+// A controller that has just started wraps that error in NOT_READY.
+func (d *device) expectAuthorizedDial(sessionToken string) {
+	d.fixture.t.Helper()
+	if _, err := d.sendRequest(buildOpen(1, sessionToken)); err == nil || !strings.Contains(err.Error(), apierror.NoTerminator.Error()) {
+		d.fixture.t.Errorf("authorized dial: error=%v, expected NO_TERMINATOR", err)
+	}
+}
+
+func TestHandshakeRefusesWrongCertificate(t *testing.T) {
+	f := startFixture(t, 0)
+	f.connectLink()
+	now := time.Now()
+	foreignIssuer := must(must(pki.NewRoot(now)).IssueController(1, "c1", nil, now))
+	identity, neighbor := f.issueCredentials(pki.RoleIdentity, "device"), f.issueCredentials(pki.RoleRouter, "edge")
+	stolenChain, anonymous := *identity, *identity
+	stolenChain.Key, anonymous.Chain = pki.GenerateKey(), nil
+	for _, testCase := range []struct {
+		name        string
+		credentials *pki.Credentials
+		protocol    string
+	}{
+		{"no certificate", &anonymous, wire.ProtocolEdge},
+		{"certificate without its key", &stolenChain, wire.ProtocolEdge},
+		{"identity of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleIdentity, identity.ID, "device", identity.Key, now)), wire.ProtocolEdge},
+		{"router of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleRouter, neighbor.ID, "edge", neighbor.Key, now)), wire.ProtocolLink},
+		{"router as a device", neighbor, wire.ProtocolEdge},
+		{"device as a router", must(f.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, neighbor.ID, "edge", neighbor.Key, now)), wire.ProtocolLink},
+		{"router with an unenrolled key", f.replaceKey(neighbor), wire.ProtocolLink},
+	} {
+		if size := readUntilClosed(t, testCase.name, f.dialRouter(testCase.credentials, testCase.protocol), refusalTimeout); size != 0 {
+			t.Errorf("%s: received size=%d, expected 0", testCase.name, size)
+		}
+	}
+}
+
+func TestDeletedRouterLosesItsLink(t *testing.T) {
+	f := startFixture(t, 0)
+	credentials := f.issueCredentials(pki.RoleRouter, "edge")
+	f.connectLink()
+	f.deleteObject(apiv1.Kind_KIND_ROUTER, "edge")
+	f.waitUntil("a new link is refused", func() bool {
+		_, err := f.dialRouter(credentials, wire.ProtocolLink).Read(make([]byte, 1))
+		return err != nil
+	})
+}
+
+func TestUnenrolledAndRevokedDevicesAreRefused(t *testing.T) {
+	f := startFixture(t, 0)
+	credentials := f.issueCredentials(pki.RoleIdentity, "device")
+	enrolled := f.connectDevice(credentials)
+	sessionToken := enrolled.fetchToken()
+	enrolled.expectAuthorizedDial(sessionToken)
+	unenrolled := f.connectDevice(f.replaceKey(credentials))
+	expectNoAccess := func(name string, refused *device) {
+		refused.expectRefusal(name+" login", refused.buildLogin(), apierror.Unauthenticated)
+		refused.expectRefusal(name+" dial", buildOpen(3, sessionToken), apierror.Unauthenticated)
+		refused.expectRefusal(name+" bind", buildBind(""), apierror.Unauthenticated)
+	}
+	expectNoAccess("unenrolled", unenrolled)
+	f.deleteObject(apiv1.Kind_KIND_IDENTITY, "device")
+	expectNoAccess("revoked", enrolled)
+}
+
+func TestForgedReplayedAndExpiredTokensAreRefused(t *testing.T) {
+	const sessionTTL = 5 * time.Second
+	f := startFixture(t, sessionTTL)
+	holder, other := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")), f.connectDevice(f.issueCredentials(pki.RoleIdentity, "other"))
+	sessionToken, otherToken := holder.fetchToken(), other.fetchToken()
+	holder.expectAuthorizedDial(sessionToken)
+	forged := sessionToken[:strings.LastIndexByte(sessionToken, '.')] + otherToken[strings.LastIndexByte(otherToken, '.'):]
+	holder.expectRefusal("forged token", buildOpen(3, forged), apierror.Unauthenticated)
+	other.expectRefusal("replayed token", buildOpen(1, sessionToken), apierror.Unauthenticated)
+	other.expectRefusal("replayed login", holder.buildLogin(), apierror.Unauthenticated)
+	time.Sleep(sessionTTL)
+	holder.expectRefusal("expired token", buildOpen(5, sessionToken), apierror.Unauthenticated)
+	if stats := f.router.Stats(); stats.IngressCircuits != 0 {
+		t.Errorf("ingress_circuits=%d, expected 0", stats.IngressCircuits)
+	}
+}
+
+func TestInvalidFrameClosesConnection(t *testing.T) {
+	f := startFixture(t, 0)
+	for name, frame := range map[string][]byte{
+		// Only the header is sent, so the refusal cannot depend on the payload.
+		"oversized frame": {0xff, 0xff, 0xff, 0xff, byte(wire.FrameSegment)},
+		"unknown type":    {0, 0, 0, 0, 0xff},
+		"truncated route": {0, 0, 0, 2, byte(wire.FrameRouted), 0, 3},
+		"invalid message": {0, 0, 0, 1, byte(wire.FrameMessage), 0xff},
+	} {
+		for protocol, conn := range map[string]net.Conn{
+			wire.ProtocolEdge: f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).transport,
+			wire.ProtocolLink: f.connectLink(),
+		} {
+			must(conn.Write(frame))
+			readUntilClosed(t, name+" on "+protocol, conn, refusalTimeout)
+		}
+	}
+}
+
+func TestUnfinishedHandshakesTimeOutAndDelayNoDevice(t *testing.T) {
+	f := startFixture(t, 0)
+	stalled := make([]net.Conn, 200)
+	for index := range stalled {
+		stalled[index] = must(net.Dial("tcp", f.router.Address()))
+		defer stalled[index].Close()
+		// Every other connection sends the header of a TLS record.
+		must(stalled[index].Write([]byte{22, 3, 1, 2, 0}[:5*(index%2)]))
+	}
+	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).fetchToken()
+	for _, conn := range stalled {
+		if readUntilClosed(t, "unfinished handshake", conn, wire.HandshakeTimeout+refusalTimeout); t.Failed() {
+			return
+		}
+	}
+}
+
+func TestConnectionsOfOneIdentityAreLimited(t *testing.T) {
+	const connectionLimit = 256
+	f := startFixture(t, 0)
+	credentials := f.issueCredentials(pki.RoleIdentity, "other")
+	for range connectionLimit {
+		f.connectDevice(credentials)
+	}
+	readUntilClosed(t, "connection above the limit", f.dialRouter(credentials, wire.ProtocolEdge), refusalTimeout)
+	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).fetchToken()
+}
