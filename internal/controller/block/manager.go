@@ -164,6 +164,10 @@ func addController(response *apiv1.BlockResponse, name string, saved bool) {
 // the reachable peers.
 func (m *Manager) Block(ctx context.Context, identity store.Identity) (*apiv1.BlockResponse, error) {
 	block := newBlock(identity.ID, identity.Name, m.options.ReadStatus())
+	if block.DecidedMs != 0 {
+		// An applied unblock precedes this block, even if its proposer's cluster time was ahead.
+		block.DecidedMs = max(block.DecidedMs, identity.UnblockedMs+1)
+	}
 	if err := m.pending.addBlocks(block); err != nil {
 		return nil, err
 	}
