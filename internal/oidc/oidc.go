@@ -105,15 +105,15 @@ func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*Us
 		return nil, err
 	}
 	latestStart := clusterTime.Add(maxClockSkew)
-	switch authorizedParty, hasAuthorizedParty := claims["azp"]; {
+	switch {
 	case t.claims.Subject == "" || t.claims.Expiry == nil:
 		return nil, errors.New("ID token lacks sub or exp")
 	case !clusterTime.Before(t.claims.Expiry.Time()):
 		return nil, fmt.Errorf("ID token expired at %s", t.claims.Expiry.Time().UTC().Format(time.RFC3339))
 	case t.claims.NotBefore.Time().After(latestStart) || t.claims.IssuedAt.Time().After(latestStart):
 		return nil, fmt.Errorf("ID token is not valid yet at cluster time %s", clusterTime.UTC().Format(time.RFC3339))
-	case len(t.claims.Audience) > 1 && hasAuthorizedParty && authorizedParty != provider.Audience:
-		return nil, fmt.Errorf("ID token was issued to another client than %q", provider.Audience)
+	case len(t.claims.Audience) > 1 && claims["azp"] != provider.Audience:
+		return nil, fmt.Errorf("ID token is also for another client, and its azp is not %q", provider.Audience)
 	}
 	return &User{Subject: t.claims.Subject, Name: readName(provider, claims), Attributes: mapAttributes(provider, claims)}, nil
 }
