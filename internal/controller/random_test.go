@@ -1,0 +1,122 @@
+package controller_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+// drawValue prefers the IDs that exist, and boundary values.
+func drawValue(random *rand.Rand, field protoreflect.FieldDescriptor) protoreflect.Value {
+	number := []uint64{0, 1, 1, 2, 2, 2, 3, 1 << 20, math.MaxInt32, math.MaxUint64}[random.IntN(10)]
+	switch field.Kind() {
+	case protoreflect.BoolKind:
+		return protoreflect.ValueOf(number%2 == 0)
+	case protoreflect.EnumKind:
+		return protoreflect.ValueOf(protoreflect.EnumNumber(number))
+	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
+		return protoreflect.ValueOf(uint32(number))
+	case protoreflect.Int64Kind:
+		return protoreflect.ValueOf(int64(number))
+	case protoreflect.StringKind:
+		return protoreflect.ValueOf([]string{"", "echo", "a.b.c", "\xff"}[random.IntN(4)])
+	case protoreflect.BytesKind:
+		return protoreflect.ValueOf(make([]byte, []int{0, 1, 32, 64}[random.IntN(4)]))
+	default:
+		return protoreflect.ValueOf(number)
+	}
+}
+
+func fillMessage(random *rand.Rand, message protoreflect.Message) {
+	fields := message.Descriptor().Fields()
+	for _, index := range random.Perm(fields.Len()) {
+		switch field := fields.Get(index); {
+		case random.IntN(8) == 0:
+		case field.IsList():
+			list := message.Mutable(field).List()
+			for range []int{1, 1, 2, 3, 9, 16}[random.IntN(6)] {
+				if field.Message() != nil {
+					fillMessage(random, list.AppendMutable().Message())
+				} else {
+					list.Append(drawValue(random, field))
+				}
+			}
+		case field.Message() != nil:
+			fillMessage(random, message.Mutable(field).Message())
+		default:
+			message.Set(field, drawValue(random, field))
+		}
+	}
+}
+
+// sendRandomMessages returns once the peer has answered a last request, so it has read all that came before.
+func sendRandomMessages[Request interface {
+	wire.Message
+	ProtoReflect() protoreflect.Message
+}](t *testing.T, conn *wire.Conn, last Request, isLastReply func(payload []byte) bool) {
+	const messageCount = 10_000
+	go func() {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range messageCount {
+			message := last.ProtoReflect().New()
+			fillMessage(random, message)
+			_ = conn.SendMessage(message.Interface().(Request))
+		}
+		_ = conn.SendMessage(last)
+	}()
+	defer time.AfterFunc(waitTimeout, conn.Close).Stop()
+	for {
+		_, payload, err := conn.ReadFrame()
+		if err != nil {
+			t.Fatalf("no reply to the last request: %v", err)
+		}
+		if isLastReply(payload) {
+			return
+		}
+	}
+}
+
+// TestRandomMessagesStopNoNode sends well-formed messages with arbitrary
+// content from an enrolled router and an enrolled device.
+func TestRandomMessagesStopNoNode(t *testing.T) {
+	const lastRequestID = 12345
+	c := startCluster(t, 1)
+	c.startNetwork()
+	connect := func(credentials *pki.Credentials, address, protocol string, role pki.Role) *wire.Conn {
+		transport := must(wire.DialTLS(t.Context(), wire.TCP{}, address, credentials.ClientTLS(protocol, role)))
+		conn := wire.NewConn(transport, wire.Limits{MaxFrameSize: 1 << 24, MaxQueueSize: 1 << 28})
+		t.Cleanup(conn.Close)
+		return conn
+	}
+	identity := c.enroll(&apiv1.Identity{Name: "scanner"})
+	edge := connect(identity, identity.Routers[0].Address, wire.ProtocolEdge, pki.RoleRouter)
+	sendRandomMessages(t, edge, &wirev1.DeviceMessage{RequestId: lastRequestID}, func(payload []byte) bool {
+		reply := new(wirev1.EdgeMessage)
+		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID
+	})
+	edge.Close()
+
+	control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.controllers[0].Address(), wire.ProtocolControl, pki.RoleController)
+	_ = control.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
+	last := &wirev1.RouterMessage{RequestId: lastRequestID, Body: &wirev1.RouterMessage_Digest{Digest: &wirev1.DigestRequest{}}}
+	sendRandomMessages(t, control, last, func(payload []byte) bool {
+		reply := new(wirev1.ControllerMessage)
+		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID
+	})
+	must(c.admin.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{}))
+	must(c.admin.ListLinks(t.Context(), &apiv1.ListRuntimeRequest{}))
+	must(c.admin.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}))
+	must(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
+	device := sdk.New(identity)
+	defer device.Close()
+	retryTransient(t, device.Services)
+}
