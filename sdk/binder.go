@@ -219,7 +219,8 @@ func (b *binder) requestBind(through *connection) error {
 		return apierror.New(apierror.Unavailable, "router %q is draining", through.routerName)
 	}
 	request := &wirev1.Bind{Service: b.service, Instance: b.options.instance, Binding: b.binding}
-	_, err := through.request(b.lifetime, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: request}}, nil)
+	// The reply is awaited even after Close, because an Unbind that precedes it has no effect.
+	_, err := through.request(b.client.lifetime, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: request}}, nil)
 	return err
 }
 

@@ -116,6 +116,7 @@ func (c *connection) handleWelcome(welcome *wirev1.Welcome) {
 	drainChanged := c.draining != welcome.GetDraining()
 	c.draining = welcome.GetDraining()
 	c.mutex.Unlock()
+	c.client.directory.refreshIfDue(clock.System{}.Now())
 	if drainChanged {
 		c.client.wakeBinders()
 	}

@@ -20,10 +20,13 @@ const (
 	minDirectoryInterval = time.Second
 	maxDirectoryInterval = time.Minute
 	directoryTimeout     = 5 * time.Second
+	// A periodic refresh follows the last one by 1 to 24 hours, so that a device
+	// learns of replaced controllers before it needs one.
+	maxDirectoryAge = 24 * time.Hour
 )
 
 // directory resolves router names from the credentials. It asks a controller
-// only when a name is unknown or routers do not answer.
+// when a name is unknown or routers do not answer, and at least daily.
 type directory struct {
 	client  *Client
 	refresh sharedCall[struct{}]
@@ -33,6 +36,21 @@ type directory struct {
 	// interval doubles with each refresh that changes nothing.
 	interval    time.Duration
 	nextRefresh clock.Instant
+	// periodicRefresh is 0 before the first connection. Its clock counts suspend.
+	periodicRefresh clock.Instant
+}
+
+// refreshIfDue starts the periodic refresh. A failed one waits for the next period.
+func (d *directory) refreshIfDue(now clock.Instant) {
+	d.mutex.Lock()
+	dueAt := d.periodicRefresh
+	if now >= dueAt {
+		d.periodicRefresh = now.Add(drawDuration(maxDirectoryAge, 1.0/24, 1))
+	}
+	d.mutex.Unlock()
+	if dueAt != 0 && now >= dueAt {
+		d.startRefresh()
+	}
 }
 
 // listRouters returns a new slice with at least one router, in order of preference.

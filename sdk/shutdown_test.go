@@ -1,6 +1,7 @@
 package sdk_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -21,4 +22,25 @@ func TestShutdownReportsUndeliveredData(t *testing.T) {
 	if err := device.Shutdown(c.newContext()); !errors.Is(err, sdk.ErrReset) {
 		t.Errorf("error=%v, expected ErrReset", err)
 	}
+}
+
+func TestAbandonedListenLeavesNoTerminator(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 100 * time.Millisecond
+	c := startCluster(t, clusterOptions{roundTrip: roundTrip})
+	host, device := c.newClient("host", sdk.WithRouters("edge-2")), c.newClient("device", sdk.WithRouters("edge-1"))
+	requireNoError(t, errors.Join(host.Connect(c.newContext()), device.Connect(c.newContext())))
+	// The context ends while the router waits for the controller's decision.
+	listenContext, cancelListen := context.WithTimeout(t.Context(), roundTrip/3)
+	defer cancelListen()
+	if _, err := host.Listen(listenContext, "echo"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("Listen: error=%v, expected the context's", err)
+	}
+	time.Sleep(5 * roundTrip)
+	c.waitUntil("the service has no terminator", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := device.Dial(ctx, "echo")
+		return errors.Is(err, sdk.ErrNoTerminator)
+	})
 }
