@@ -57,5 +57,5 @@ more cores on each machine. The layout's role weights come from these figures an
 - Under processor saturation, timeouts were taken for failures: 45,000 path switches and 18,000 takeovers a second with no
   fault active, for 48 s.
 
-`default-limits.yaml` ran for its 25 minutes and passed: logins stopped at about 10.5 minutes, 10 minutes after the cut, every connect
+`default-limits.yaml` ran twice for its 25 minutes and passed both times. In the first run logins stopped at about 10.5 minutes, 10 minutes after the cut, every connect
 failed from 20.5 minutes until the majority returned, and all 60 probe streams kept flowing.
