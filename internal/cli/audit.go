@@ -5,24 +5,38 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// droppedEventType counts lost events, so no filter hides it.
-const droppedEventType = "dropped"
+var auditTypes = []string{
+	audit.TypeWrite, audit.TypeEnrollment, gateway.AuditLogin, audit.TypeDenial, gateway.AuditTakeover, gateway.AuditRevocation,
+	audit.TypeBlock, audit.TypeBackup, audit.TypeRecovery, audit.TypeDropped,
+}
 
 func (a *application) newAuditCommand() *cobra.Command {
 	var types []string
 	command := &cobra.Command{
 		Use: "audit", Short: "Stream the reachable controllers' audit events", Args: cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			for _, name := range types {
+				if !slices.Contains(auditTypes, name) {
+					return fmt.Errorf("unknown --type %q, expected one of: %s", name, strings.Join(auditTypes, ", "))
+				}
+			}
+			return nil
+		},
 		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
 			err := api.WatchAudit(ctx, func(event *apiv1.AuditEvent) error {
-				if len(types) > 0 && !slices.Contains(types, event.Type) && event.Type != droppedEventType {
+				// No filter hides the count of lost events.
+				if len(types) > 0 && !slices.Contains(types, event.Type) && event.Type != audit.TypeDropped {
 					return nil
 				}
 				return a.printAuditEvent(event)
@@ -31,6 +45,7 @@ func (a *application) newAuditCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().StringSliceVar(&types, "type", nil, "show only this `TYPE`, such as write, login, denial or takeover (repeatable)")
+	_ = command.RegisterFlagCompletionFunc("type", cobra.FixedCompletions(auditTypes, cobra.ShellCompDirectiveNoFileComp))
 	return command
 }
 

@@ -26,6 +26,8 @@ func TestExitCodesOfOfflineCommands(t *testing.T) {
 		{"rejects an unknown format", "version -o xml", "", 2, "table|json|yaml"},
 		{"rejects a missing flag", "enroll --token x", "", 2, `"out"`},
 		{"rejects a missing argument", "delete service", "", 2, "2 arg"},
+		{"shows the expected arguments", "explain scanner", "", 2, "holdfast explain IDENTITY SERVICE"},
+		{"rejects an unknown audit type", "audit --type denials", "", 2, "expected one of: write"},
 		{"rejects a missing identity", "get services", "", 2, "--identity"},
 		{"rejects two proxy modes", "proxy --socks5 --service wms --listen 127.0.0.1:0", "", 2, "socks5"},
 		{"rejects a malformed token", "enroll --token x --out " + directory + "/identity", "", 2, "token"},

@@ -104,18 +104,11 @@ func (a *application) newAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		a.refreshAddresses(ctx, api)
+		a.refreshControllers(ctx, api)
 		return a.writeSummary(map[string]string{"directory": files.Directory, "config_file": files.ConfigFile},
 			"Added %s. Move %s to %s and start it there. It votes once it has caught up.", member.Name, files.Directory, member.Address)
 	})
 	return command
-}
-
-// refreshAddresses saves the current members to the identity file.
-func (a *application) refreshAddresses(ctx context.Context, api *client.Client) {
-	if _, err := api.RefreshDirectory(ctx); err != nil {
-		a.newLogger().Warn("controller addresses in the identity file were not refreshed", "error", err)
-	}
 }
 
 func (a *application) newRemoveCommand() *cobra.Command {
@@ -127,7 +120,7 @@ func (a *application) newRemoveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			a.refreshAddresses(ctx, api)
+			a.refreshControllers(ctx, api)
 			return a.writeSummary(output.Object{response}, "Removed %s at index %d.", arguments[0], response.Index)
 		}),
 	}

@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -73,15 +76,21 @@ func (a *application) newEnrollCommand() *cobra.Command {
 	var (
 		enrollment  client.Enrollment
 		idTokenFile string
+		overwrite   bool
 	)
 	command := &cobra.Command{
 		Use: "enroll --token TOKEN --out FILE", Short: "Generate a key and write an identity file", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if _, err := os.Stat(enrollment.IdentityFile); err == nil && !overwrite {
+				return newUsageError("%s already exists: pass --overwrite to replace it and lose the key in it", enrollment.IdentityFile)
+			}
 			if enrollment.IDToken, err = a.readIDToken(idTokenFile); err != nil {
 				return err
 			}
 			credentials, err := a.enroll(command.Context(), enrollment)
-			if err != nil {
+			if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.HasSuffix(err.Error(), "name is empty") {
+				return newUsageError("this token is a reusable enrollment key, which requires --name NAME")
+			} else if err != nil {
 				return err
 			}
 			document := map[string]string{"name": credentials.Name, "role": string(credentials.Role), "file": enrollment.IdentityFile}
@@ -91,6 +100,7 @@ func (a *application) newEnrollCommand() *cobra.Command {
 	addTokenFlag(command, &enrollment.Token)
 	addRequiredString(command, &enrollment.IdentityFile, "out", "identity `FILE` to write")
 	command.Flags().StringVar(&enrollment.Name, "name", "", "the identity's `NAME`, if the token is a reusable key")
+	command.Flags().BoolVar(&overwrite, "overwrite", false, "replace an existing identity file")
 	addIDTokenFlag(command, &idTokenFile)
 	return command
 }

@@ -62,7 +62,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 		return 0
 	}
 	if !a.parsed {
-		err = newUsageError("%v\nRun '%s --help' for usage.", err, command.CommandPath())
+		err = newUsageError("%v\nUsage: %s\nRun '%s --help' for details.", err, command.UseLine(), command.CommandPath())
 	}
 	fmt.Fprintln(stderr, "holdfast:", err)
 	return max(exitCodes[apierror.CodeOf(err)], 1)

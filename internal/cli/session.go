@@ -12,6 +12,9 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+// refreshTimeout bounds the delay that refreshControllers adds to a command.
+const refreshTimeout = time.Second
+
 func (a *application) newLoginCommand() *cobra.Command {
 	var idTokenFile string
 	command := &cobra.Command{
@@ -28,6 +31,8 @@ func (a *application) newLoginCommand() *cobra.Command {
 			// withClient renews a certificate that is due by the local clock.
 			if response.RenewCertificate && !isRenewalDue(api.Credentials()) {
 				a.renewCertificate(ctx, api)
+			} else {
+				defer a.refreshControllers(ctx, api)
 			}
 			return a.writeSummary(output.Object{response}, "%s", response.Token)
 		}),
@@ -48,6 +53,16 @@ func (a *application) renewCertificate(ctx context.Context, api *client.Client) 
 	}
 }
 
+// refreshControllers saves the current members to the identity file, so that it
+// still reaches the cluster after the original members have been replaced.
+func (a *application) refreshControllers(ctx context.Context, api *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if err := api.RefreshControllers(ctx); err != nil {
+		a.newLogger().Warn("controller addresses in the identity file were not refreshed", "error", err)
+	}
+}
+
 func (a *application) newServicesCommand() *cobra.Command {
 	var (
 		request     apiv1.ListServicesRequest
@@ -63,6 +78,7 @@ func (a *application) newServicesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer a.refreshControllers(ctx, api)
 			return a.printListing(newListing(response.Index, response.Services, func(service *apiv1.DialableService) []any {
 				return []any{service.Name, service.Attributes}
 			}), "NAME ATTRIBUTES")

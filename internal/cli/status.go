@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer a.refreshControllers(ctx, api)
 			return a.writeResult(output.Object{status}, func(text *output.Text) { writeStatus(text, status) })
 		}),
 	}
@@ -60,8 +62,8 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 		text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index,
 			roundToSeconds(member.Lease.LoginsStopInMs), member.RouterCount, member.CircuitCount)
 	}
-	for _, identity := range status.PendingBlocks {
-		text.WriteLine("Warning: the block of %s is in force but not yet committed", identity)
+	if len(status.PendingBlocks) > 0 {
+		text.WriteLine("Uncommitted blocks: %s", strings.Join(status.PendingBlocks, ", "))
 	}
 	for _, warning := range status.Warnings {
 		text.WriteLine("Warning: %s", warning)

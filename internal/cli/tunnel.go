@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -101,6 +102,8 @@ func (a *application) serveProxy(ctx context.Context, overlay *sdk.Client, liste
 			cancel(err)
 		} else if err != nil && ctx.Err() == nil {
 			logger.Warn("login failed", "error", err)
+		} else if service != "" && isMissingFromView(ctx, overlay, service) {
+			logger.Warn("the service does not exist or no policy lets this identity dial it: see holdfast services", "service", service)
 		}
 	}()
 	dial := func(ctx context.Context, service string) (net.Conn, error) {
@@ -117,6 +120,12 @@ func (a *application) serveProxy(ctx context.Context, overlay *sdk.Client, liste
 		err = tunnel.Forward(ctx, listener, func(ctx context.Context) (net.Conn, error) { return dial(ctx, service) }, logger)
 	}
 	return errors.Join(err, context.Cause(ctx))
+}
+
+// isMissingFromView returns false if the view cannot be read.
+func isMissingFromView(ctx context.Context, overlay *sdk.Client, service string) bool {
+	view, err := overlay.Services(ctx)
+	return err == nil && !slices.ContainsFunc(view.Services, func(entry sdk.Service) bool { return entry.Name == service })
 }
 
 func (a *application) newHostCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -33,6 +34,17 @@ func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.
 		return nil, err
 	}
 	return c.saveCredentials(applyDirectory(c.credentials, directory))
+}
+
+// RefreshControllers is RefreshDirectory, but rewrites the identity file only if
+// the controllers' addresses have changed.
+func (c *Client) RefreshControllers(ctx context.Context) error {
+	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{})
+	if err != nil || slices.Equal(slices.Sorted(slices.Values(directory.Controllers)), slices.Sorted(slices.Values(c.credentials.Controllers))) {
+		return err
+	}
+	_, err = c.saveCredentials(applyDirectory(c.credentials, directory))
+	return err
 }
 
 // ResolveRouterNames returns the names of at most 64 routers.

@@ -32,7 +32,9 @@ func TestLoadNamesFileAndLine(t *testing.T) {
 		{"log level", validFields + "listen: a:1\nlog_level: loud\n", "node.yaml:4: log_level:"},
 		{"later version", "version: 2\n", "node.yaml:1: version:"},
 		{"wrong type", validFields + "listen: [1]\n", "node.yaml:3: "},
-		{"empty file", "", "node.yaml:1: expected one YAML mapping"},
+		{"empty file", "", "node.yaml:1: the file is empty"},
+		{"list", "- a\n", "node.yaml:1: expected one YAML mapping"},
+		{"no-break space", validFields + "listen:\u00a0a:1\n", "no-break space"},
 		{"oversized file", strings.Repeat("#", maxFileSize+1), "exceeds the limit"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -60,6 +62,13 @@ func TestLoadControllerAppliesDefaults(t *testing.T) {
 	}
 	if config, err = LoadController(path); err != nil || config != expected {
 		t.Errorf("saved config = %+v, error = %v, expected %+v", config, err, expected)
+	}
+}
+
+func TestLoadAcceptsByteOrderMark(t *testing.T) {
+	config, err := LoadRouter(writeConfig(t, "\ufefflisten: a:1\r\ncredentials: c.pem\r\n"))
+	if err != nil || config.ListenAddress != "a:1" {
+		t.Errorf("config = %+v, error = %v, expected listen=a:1", config, err)
 	}
 }
 

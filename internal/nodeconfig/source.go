@@ -1,15 +1,19 @@
 package nodeconfig
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 )
@@ -19,6 +23,7 @@ const maxFileSize = 16 << 10
 // sourceFile attributes errors to the lines of one config file.
 type sourceFile struct {
 	path       string
+	lines      []string
 	fieldLines map[string]int
 	firstError error
 }
@@ -29,9 +34,16 @@ func decodeFile[Config Controller | Router](path string, config *Config) (*sourc
 		return nil, apierror.New(apierror.InvalidArgument, "read config file: %v", err)
 	}
 	file := &sourceFile{path: path, fieldLines: map[string]int{}}
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return nil, file.describeError(1, "decode text: "+err.Error())
+	}
+	file.lines = strings.Split(string(content), "\n")
 	parsed, err := parser.ParseBytes(content, 0)
 	if err != nil {
 		return nil, file.describeYAMLError(err)
+	}
+	if len(bytes.TrimSpace(content)) == 0 {
+		return nil, file.describeError(1, "the file is empty")
 	}
 	var mapping *ast.MappingNode
 	if len(parsed.Docs) == 1 {
@@ -64,6 +76,9 @@ func readBoundedFile(path string) ([]byte, error) {
 }
 
 func (f *sourceFile) describeError(line int, message string) error {
+	if line >= 1 && line <= len(f.lines) && strings.ContainsRune(f.lines[line-1], '\u00a0') {
+		message += " (the line has a no-break space, U+00A0)"
+	}
 	return apierror.New(apierror.InvalidArgument, "%s:%d: %s", f.path, max(line, 1), message)
 }
 

@@ -70,7 +70,7 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, dial ServiceDialFunc)
 		if errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated) {
 			reply = replyNotAllowed
 		}
-		return nil, errors.Join(fmt.Errorf("dial service %q: %w", service, err), writeReply(incoming, reply))
+		return nil, errors.Join(err, writeReply(incoming, reply))
 	}
 	if err := writeReply(incoming, replySucceeded); err != nil {
 		Abort(outgoing)

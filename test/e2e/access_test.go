@@ -78,9 +78,11 @@ func TestEnrollmentTokensAndKeys(t *testing.T) {
 		return runHoldfast(t, append([]string{"enroll", "--token", token, "--out", c.resolveIdentity(fileName)}, flags...)...)
 	}
 
-	t.Log("a token is used once, survives an unwritable output path, and replaces the previous key")
+	t.Log("a token is used once, survives an unwritable or existing output path, and replaces the previous key")
 	token := createToken("--for", "visitor")
 	enroll(token, "absent/visitor").requireExit(exitInvalidArgument)
+	enroll(token, "scanner").requireExit(exitInvalidArgument).requireOutput("--overwrite")
+	c.runAs("scanner", "login").requireExit(0)
 	enroll(token, "replacement").requireExit(0)
 	enroll(token, "duplicate").requireExit(exitPermissionDenied)
 	enroll(token[:len(token)/4], "truncated").requireExit(exitInvalidArgument)
@@ -90,11 +92,15 @@ func TestEnrollmentTokensAndKeys(t *testing.T) {
 
 	t.Log("a key grants its attributes until it is used up or expires")
 	key := createToken("--key", "site-12", "--attribute", "scanner", "--max-uses", "2")
+	enroll(key, "unnamed").requireExit(exitInvalidArgument).requireOutput("--name")
 	enroll(key, "takeover", "--name", "server").requireExit(exitFailure).requireOutput("CONFLICT")
 	for _, name := range []string{"device-1", "device-2"} {
 		enroll(key, name, "--name", name).requireExit(0)
 		requireNames(t, decodeOutput[listDocument](c.runAs(name, "services")).Items, "wms")
 	}
+	enroll(createToken("--for", "device-1"), "device-1", "--overwrite").requireExit(0)
+	c.waitForQuorum(c.Controllers...)
+	c.runAs("device-1", "login").requireExit(0)
 	enroll(key, "device-3", "--name", "device-3").requireExit(exitPermissionDenied)
 	expiredKey := createToken("--key", "expired", "--ttl", "1ms")
 	time.Sleep(time.Second)

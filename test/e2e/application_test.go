@@ -60,6 +60,16 @@ type pingDocument struct {
 	} `json:"replies"`
 }
 
+func TestProxyWarnsAboutServiceOutsideItsView(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	c.startBackground("misspelled", "proxy", "--identity", c.resolveIdentity("scanner"), "--service", "wsm", "--listen", c.ports.NextAddress())
+	waitUntil(t, convergenceTimeout, "the proxy logs a warning", func() error {
+		log := c.readFile("logs/misspelled.log")
+		return checkCondition(strings.Contains(log, "the service does not exist"), "log = %s", log)
+	})
+}
+
 func TestPingShowsPathAndDrainAvoidsRouter(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t)

@@ -189,10 +189,16 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 	c.waitForVoters(3)
 	newMajority := []*node{lost[0], c.addController("c6", "south"), c.addController("c7", "south")}
 	c.waitForVoters(5)
+	c.waitForQuorum(survivors...)
+	c.runAs("visitor", "login").requireExit(0)
 	killNodes(survivors...)
 	c.waitForQuorum(newMajority...)
 	requireNames(t, c.listItems("services", "--linearizable"), "wms", "before-fire", "after-fire")
 	waitForEcho(t, service.proxyAddress)
+
+	t.Log("an identity file has learned the new members at its last login")
+	lost[0].kill()
+	c.runAs("visitor", "login").requireExit(0)
 	stream.requireProgress("the stream survived the recovery")
 }
 

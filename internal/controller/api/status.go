@@ -74,7 +74,7 @@ func listWarnings(status *apiv1.ClusterStatus, diskStalled bool) []string {
 	switch remaining := time.Duration(status.Lease.LoginsStopInMs) * time.Millisecond; {
 	case status.Quorum:
 	case remaining > 0:
-		warn("no quorum: writes are refused, and logins stop in %s", remaining.Round(time.Second))
+		warn("no quorum: writes are refused, and logins stop in %s", remaining.Truncate(time.Second))
 	default:
 		warn("no quorum: writes are refused, and logins have stopped")
 	}
@@ -82,7 +82,7 @@ func listWarnings(status *apiv1.ClusterStatus, diskStalled bool) []string {
 		warn("the disk of controller %s is stalled or full", status.Controller)
 	}
 	if count := len(status.PendingBlocks); count > 0 {
-		warn("%d emergency blocks are in force and not yet committed", count)
+		warn("emergency blocks in force and not yet committed: %d", count)
 	}
 	voterCount, votersByRegion := 0, map[string]int{}
 	for _, member := range status.Members {
