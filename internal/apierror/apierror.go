@@ -48,6 +48,7 @@ type Error struct {
 	// Index is the log index at which the error was decided, or 0.
 	Index      uint64
 	RetryAfter time.Duration
+	Reason     apiv1.ErrorReason
 }
 
 // New returns an Error with a formatted message.
@@ -78,6 +79,12 @@ func CodeOf(err error) Code {
 	return Internal
 }
 
+// HasReason reports whether the first Error in err's chain has reason.
+func HasReason(err error, reason apiv1.ErrorReason) bool {
+	coded, ok := errors.AsType[*Error](err)
+	return ok && coded.Reason == reason
+}
+
 // ToProto returns the wire form of err, or nil for nil.
 func ToProto(err error) *apiv1.Error {
 	if err == nil {
@@ -92,6 +99,7 @@ func ToProto(err error) *apiv1.Error {
 		Message:      coded.Message,
 		Index:        coded.Index,
 		RetryAfterMs: uint32(coded.RetryAfter.Milliseconds()),
+		Reason:       coded.Reason,
 	}
 }
 
@@ -105,5 +113,6 @@ func FromProto(message *apiv1.Error) error {
 		Message:    message.Message,
 		Index:      message.Index,
 		RetryAfter: time.Duration(message.RetryAfterMs) * time.Millisecond,
+		Reason:     message.Reason,
 	}
 }

@@ -143,7 +143,8 @@ func (c *call) selectTarget(now clock.Instant) *session {
 	var best *session
 	region := c.pool.options.State.Config().GetRegion()
 	for _, candidate := range c.pool.sessions {
-		if !candidate.isResponsive(now) || !c.mayAnswer(candidate) ||
+		// A full send queue would close the connection, so a call waits for half of it to be free.
+		if !candidate.isResponsive(now) || !c.mayAnswer(candidate) || candidate.conn.QueueSize() >= limits.MaxQueueSize ||
 			slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.target == candidate }) {
 			continue
 		}

@@ -11,12 +11,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router/control"
 	"github.com/wirrin-logistics/holdfast/internal/router/driver"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	// maxConnectionCount is the limit for one identity at one router.
+	// maxConnectionCount is the limit for one key at one router. A key that its
+	// identity no longer has must not exhaust the limit of its successor.
 	maxConnectionCount = 256
 	sweepInterval      = time.Second
 )
@@ -31,7 +33,7 @@ type Server struct {
 	// mutex precedes the lock of the pool.
 	mutex            sync.Mutex
 	sessions         map[*session]struct{}
-	connectionCounts map[uint32]int
+	connectionCounts map[uint64]int
 	draining, closed bool
 	sweepAt          clock.Instant
 	// hasBeacon says that every device has been sent a beacon.
@@ -40,7 +42,7 @@ type Server struct {
 
 // NewServer returns a Server with no connections.
 func NewServer(pool *control.Pool, circuits *driver.Driver) *Server {
-	return &Server{pool: pool, circuits: circuits, sessions: map[*session]struct{}{}, connectionCounts: map[uint32]int{}}
+	return &Server{pool: pool, circuits: circuits, sessions: map[*session]struct{}{}, connectionCounts: map[uint64]int{}}
 }
 
 // Serve runs an accepted connection until it fails.
@@ -56,7 +58,7 @@ func (s *Server) addSession(transport *tls.Conn) *session {
 	peer, err := pki.ReadPeer(transport.ConnectionState())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil || peer.Role != pki.RoleIdentity || s.closed || s.connectionCounts[peer.ID] >= maxConnectionCount {
+	if err != nil || peer.Role != pki.RoleIdentity || s.closed || s.connectionCounts[token.KeyPrefix(peer.PublicKey)] >= maxConnectionCount {
 		conn.Close()
 		return nil
 	}
@@ -67,7 +69,7 @@ func (s *Server) addSession(transport *tls.Conn) *session {
 	added.device.Endpoint = added
 	added.keepaliveMs.Store(maxKeepaliveMs)
 	s.sessions[added] = struct{}{}
-	s.connectionCounts[peer.ID]++
+	s.connectionCounts[token.KeyPrefix(peer.PublicKey)]++
 	added.SendMessage(s.newWelcomeLocked())
 	return added
 }
@@ -78,9 +80,9 @@ func (s *Server) removeSession(removed *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.sessions, removed)
-	id := removed.identity.IdentityId
-	if s.connectionCounts[id]--; s.connectionCounts[id] == 0 {
-		delete(s.connectionCounts, id)
+	key := token.KeyPrefix(removed.identity.PublicKey)
+	if s.connectionCounts[key]--; s.connectionCounts[key] == 0 {
+		delete(s.connectionCounts, key)
 	}
 }
 

@@ -2,8 +2,12 @@ package edge
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"sync/atomic"
+	"syscall"
 	"time"
+	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -20,6 +24,10 @@ const (
 	channelSize     = 8
 	// maxNameLength bounds what a device can make a router announce.
 	maxNameLength = 253
+	// maxRequestSize bounds what a device can make a router hold and relay, apart
+	// from a first segment. A login also has room for an ID token.
+	maxRequestSize = 4 << 10
+	maxLoginSize   = 20 << 10
 )
 
 // session is one device's connection.
@@ -48,6 +56,7 @@ func (s *session) readFrames() {
 	for {
 		frameType, payload, err := s.conn.ReadFrame()
 		if err != nil {
+			s.device.ClosedByPeer = errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 			return
 		}
 		if frameType == wire.FrameSegment && len(payload) >= channelSize && len(payload) <= channelSize+wire.MaxSegmentSize {
@@ -58,8 +67,28 @@ func (s *session) readFrames() {
 		if frameType != wire.FrameMessage || message.UnmarshalVT(payload) != nil {
 			return
 		}
-		s.handleMessage(message)
+		if s.admitMessage(message, len(payload)) {
+			s.handleMessage(message)
+		}
 	}
+}
+
+// admitMessage refuses an oversized request, and reports whether to handle message.
+func (s *session) admitMessage(message *wirev1.DeviceMessage, size int) bool {
+	limit := maxRequestSize + len(message.GetOpen().GetSegment())
+	if message.GetLogin() != nil {
+		limit = maxLoginSize
+	}
+	if size <= limit || message.GetClose() != nil {
+		return true
+	}
+	err := apierror.New(apierror.InvalidArgument, "the request is too large: size=%d limit=%d", size, limit)
+	if open := message.GetOpen(); open != nil {
+		s.device.SendClose(open.Channel, apierror.ToProto(err))
+	} else {
+		s.reply(message.RequestId, newErrorMessage(err))
+	}
+	return false
 }
 
 func (s *session) handleMessage(message *wirev1.DeviceMessage) {
@@ -111,9 +140,9 @@ func (s *session) relayLogin(requestID uint64, request *wirev1.LoginRequest) {
 }
 
 func (s *session) relayBind(requestID uint64, request *wirev1.Bind) {
-	if request.Binding == 0 || len(request.Instance) > maxNameLength {
+	if request.Binding == 0 || len(request.Instance) > maxNameLength || !utf8.ValidString(request.Instance) {
 		s.reply(requestID, newErrorMessage(apierror.New(apierror.InvalidArgument,
-			"binding=%d must be nonzero, and instance length=%d at most %d", request.Binding, len(request.Instance), maxNameLength)))
+			"binding=%d must be nonzero, and instance must be UTF-8 with length=%d at most %d", request.Binding, len(request.Instance), maxNameLength)))
 		return
 	}
 	message := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: &wirev1.BindRequest{Device: s.identity, Service: request.Service}}}

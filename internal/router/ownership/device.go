@@ -29,6 +29,8 @@ type Endpoint interface {
 // Device is the tables' state for one Endpoint.
 type Device struct {
 	Endpoint Endpoint
+	// ClosedByPeer says that the device's end closed its connection. Set it before DetachDevice.
+	ClosedByPeer bool
 
 	// These fields belong to the Ingress.
 	dialed        map[uint64]*ingressCircuit

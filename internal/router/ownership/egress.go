@@ -270,8 +270,12 @@ func (t *Egress) DetachDevice(device *Device) {
 			t.Unbind(device, binding)
 		}
 	}
+	reason := newLostReason("the host disconnected from its router")
+	if device.ClosedByPeer {
+		reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
+	}
 	for channel := range iterateSorted(device.accepted) {
-		t.CloseChannel(device, channel, newLostReason("the host disconnected from its router"))
+		t.CloseChannel(device, channel, reason)
 	}
 }
 

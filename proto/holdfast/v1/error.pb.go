@@ -129,13 +129,67 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_holdfast_v1_error_proto_rawDescGZIP(), []int{0}
 }
 
+// ErrorReason refines a code where the receiver acts on the difference.
+type ErrorReason int32
+
+const (
+	ErrorReason_ERROR_REASON_UNSPECIFIED ErrorReason = 0
+	// PERMISSION_DENIED by the use_router policies. Another router may be allowed.
+	ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN ErrorReason = 1
+	// CIRCUIT_LOST because the host's end closed or reset its connection to the
+	// egress. The host's network works, so it binds again at once or has exited.
+	ErrorReason_ERROR_REASON_HOST_CLOSED ErrorReason = 2
+)
+
+// Enum value maps for ErrorReason.
+var (
+	ErrorReason_name = map[int32]string{
+		0: "ERROR_REASON_UNSPECIFIED",
+		1: "ERROR_REASON_ROUTER_FORBIDDEN",
+		2: "ERROR_REASON_HOST_CLOSED",
+	}
+	ErrorReason_value = map[string]int32{
+		"ERROR_REASON_UNSPECIFIED":      0,
+		"ERROR_REASON_ROUTER_FORBIDDEN": 1,
+		"ERROR_REASON_HOST_CLOSED":      2,
+	}
+)
+
+func (x ErrorReason) Enum() *ErrorReason {
+	p := new(ErrorReason)
+	*p = x
+	return p
+}
+
+func (x ErrorReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErrorReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_v1_error_proto_enumTypes[1].Descriptor()
+}
+
+func (ErrorReason) Type() protoreflect.EnumType {
+	return &file_holdfast_v1_error_proto_enumTypes[1]
+}
+
+func (x ErrorReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErrorReason.Descriptor instead.
+func (ErrorReason) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_v1_error_proto_rawDescGZIP(), []int{1}
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=holdfast.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The log index at which the error was decided, or 0.
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Index         uint64      `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	RetryAfterMs  uint32      `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Reason        ErrorReason `protobuf:"varint,5,opt,name=reason,proto3,enum=holdfast.v1.ErrorReason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,16 +252,24 @@ func (x *Error) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *Error) GetReason() ErrorReason {
+	if x != nil {
+		return x.Reason
+	}
+	return ErrorReason_ERROR_REASON_UNSPECIFIED
+}
+
 var File_holdfast_v1_error_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x17holdfast/v1/error.proto\x12\vholdfast.v1\"\x89\x01\n" +
+	"\x17holdfast/v1/error.proto\x12\vholdfast.v1\"\xbb\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.holdfast.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs*\xa5\x04\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x120\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x18.holdfast.v1.ErrorReasonR\x06reason*\xa5\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\x01\x12\x1f\n" +
@@ -228,7 +290,11 @@ const file_holdfast_v1_error_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x0f\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x10\x12\x1b\n" +
 	"\x17ERROR_CODE_CIRCUIT_LOST\x10\x11\x12\x17\n" +
-	"\x13ERROR_CODE_REJECTED\x10\x12B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x13ERROR_CODE_REJECTED\x10\x12*l\n" +
+	"\vErrorReason\x12\x1c\n" +
+	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12!\n" +
+	"\x1dERROR_REASON_ROUTER_FORBIDDEN\x10\x01\x12\x1c\n" +
+	"\x18ERROR_REASON_HOST_CLOSED\x10\x02B>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_error_proto_rawDescOnce sync.Once
@@ -242,19 +308,21 @@ func file_holdfast_v1_error_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_error_proto_rawDescData
 }
 
-var file_holdfast_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_holdfast_v1_error_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_holdfast_v1_error_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_holdfast_v1_error_proto_goTypes = []any{
-	(ErrorCode)(0), // 0: holdfast.v1.ErrorCode
-	(*Error)(nil),  // 1: holdfast.v1.Error
+	(ErrorCode)(0),   // 0: holdfast.v1.ErrorCode
+	(ErrorReason)(0), // 1: holdfast.v1.ErrorReason
+	(*Error)(nil),    // 2: holdfast.v1.Error
 }
 var file_holdfast_v1_error_proto_depIdxs = []int32{
 	0, // 0: holdfast.v1.Error.code:type_name -> holdfast.v1.ErrorCode
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: holdfast.v1.Error.reason:type_name -> holdfast.v1.ErrorReason
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_error_proto_init() }
@@ -267,7 +335,7 @@ func file_holdfast_v1_error_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_error_proto_rawDesc), len(file_holdfast_v1_error_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -1,0 +1,57 @@
+package router_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+func TestOversizedRequestIsRefused(t *testing.T) {
+	f := startFixture(t, 0)
+	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).expectRefusal("dial", buildOpen(1, strings.Repeat("x", 60<<10)), apierror.InvalidArgument)
+}
+
+func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
+	const connectionCount, requestCount = 12, 250
+	f := startFixture(t, 0)
+	unenrolled, dialCount := f.replaceKey(f.issueCredentials(pki.RoleIdentity, "other")), f.control.dialCount.Load()
+	login := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: &wirev1.LoginRequest{IdToken: strings.Repeat("x", 16<<10)}}}
+	f.control.gate.Lock()
+	for range connectionCount {
+		noisy := f.connectDevice(unenrolled)
+		for range requestCount {
+			noisy.sendMessage(login)
+		}
+		// The router reads in order, so the Welcome follows its handling of every login.
+		noisy.sendMessage(&wirev1.DeviceMessage{RequestId: 1, Body: &wirev1.DeviceMessage_Ping{Ping: &wirev1.Ping{}}})
+		for noisy.receiveMessage().RequestId != 1 {
+		}
+	}
+	f.control.gate.Unlock()
+	quiet := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device"))
+	f.waitUntil("another device logs in", func() bool {
+		_, err := quiet.sendRequest(quiet.buildLogin())
+		return err == nil
+	})
+	if count := f.control.dialCount.Load() - dialCount; count != 0 {
+		t.Errorf("reconnect_count=%d, expected 0", count)
+	}
+}
+
+func TestInstanceMustBeUTF8(t *testing.T) {
+	f := startFixture(t, 0)
+	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).expectRefusal("bind", buildBind("\xff"), apierror.InvalidArgument)
+}
+
+func TestReplacedKeyDoesNotExhaustConnectionLimit(t *testing.T) {
+	f := startFixture(t, 0)
+	credentials := f.issueCredentials(pki.RoleIdentity, "other")
+	replaced := f.replaceKey(credentials)
+	for range 256 {
+		f.connectDevice(replaced)
+	}
+	f.connectDevice(credentials).fetchToken()
+}
