@@ -3,6 +3,7 @@
 package scenario
 
 import (
+	"slices"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -61,7 +62,7 @@ type Region struct {
 
 // RoundTrip is the round-trip time between two regions.
 type RoundTrip struct {
-	Between [2]string     `yaml:"between"`
+	Between []string      `yaml:"between"`
 	Time    time.Duration `yaml:"time"`
 }
 
@@ -168,7 +169,7 @@ func (t *Topology) FindRoundTrip(first, second string) (time.Duration, bool) {
 		return t.LocalRoundTrip, true
 	}
 	for _, roundTrip := range t.RoundTrips {
-		if roundTrip.Between == [2]string{first, second} || roundTrip.Between == [2]string{second, first} {
+		if slices.Equal(roundTrip.Between, []string{first, second}) || slices.Equal(roundTrip.Between, []string{second, first}) {
 			return roundTrip.Time, true
 		}
 	}

@@ -30,6 +30,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{"fault after the end", "at: 160s", "at: 201s", "faults[6].at=3m21s"},
 		{"busiest controller", "role: transit, pick: busiest", "role: controller, pick: busiest", "pick busiest needs"},
 		{"raised limit", "duration: 200s", "duration: 200s\nlimits: {session_ttl: 11m}", "11m0s must be from"},
+		{"three regions in a round trip", "between: [east, central]", "between: [east, central, west]", "between has 3 regions"},
 		{"negative rate", "rate: 667", "rate: -1", "rate=-1"},
 		{"unknown check", "require: [P1,", "require: [P9,", `unknown check "P9"`},
 	} {

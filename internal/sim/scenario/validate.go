@@ -120,7 +120,8 @@ func (v *validator) validateTopology() {
 	v.require(topology.LocalRoundTrip >= 0, "topology.local_round_trip=%s must not be negative", topology.LocalRoundTrip)
 	for index, roundTrip := range topology.RoundTrips {
 		path := fmt.Sprintf("topology.round_trips[%d]", index)
-		v.requireRegions(path, roundTrip.Between[:]...)
+		v.require(len(roundTrip.Between) == 2, "%s.between has %d regions, expected 2", path, len(roundTrip.Between))
+		v.requireRegions(path, roundTrip.Between...)
 		v.require(roundTrip.Time >= 0, "%s.time=%s must not be negative", path, roundTrip.Time)
 	}
 	if topology.LeaderRegion != "" {
