@@ -226,6 +226,44 @@ func TestRefusedReadDoesNotWaitForASilentController(t *testing.T) {
 	}
 }
 
+func TestLinearizableReadThatLosesItsControllerHasADeadline(t *testing.T) {
+	for name, kill := range map[string]func(*fakeController){
+		"silent": func(fake *fakeController) { fake.silent.Store(true) },
+		"reset":  func(fake *fakeController) { _ = fake.server.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fakes, identityFile := startFakes(t, 2)
+			var killFirst sync.Once
+			for _, fake := range fakes {
+				// No controller ever answers, so only the client's deadline ends the read.
+				fake.setAnswer(func() (uint64, error) {
+					killFirst.Do(func() { kill(fake) })
+					<-t.Context().Done()
+					return 1, nil
+				})
+			}
+			c := openClient(t, identityFile)
+			connectAll(c)
+			ctx, cancel := context.WithTimeout(t.Context(), connectionTimeout/2)
+			defer cancel()
+			if _, err := c.List(ctx, &apiv1.ListRequest{Linearizable: true}); !errors.Is(err, apierror.NoQuorum) || ctx.Err() != nil {
+				t.Errorf("error = %v, context error = %v, expected NO_QUORUM before the context's deadline", err, ctx.Err())
+			}
+		})
+	}
+}
+
+func TestSlowLinearizableReadIsNotAbandoned(t *testing.T) {
+	fakes, identityFile := startFakes(t, 1)
+	fakes[0].setAnswer(func() (uint64, error) {
+		time.Sleep(2 * selectReadPolicy(true).failoverLimit)
+		return 1, nil
+	})
+	if _, err := openClient(t, identityFile).List(t.Context(), &apiv1.ListRequest{Linearizable: true}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSlowControllerIsNotAbandoned(t *testing.T) {
 	fakes, identityFile := startFakes(t, 1)
 	fakes[0].setAnswer(func() (uint64, error) {

@@ -68,7 +68,7 @@ func (c *Client) ResolveRequest(ctx context.Context, requestID string) (*apiv1.R
 func (c *Client) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
 	request = proto.CloneOf(request)
 	request.MinIndex = max(request.MinIndex, c.Index())
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListResponse, error) {
+	return callIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListResponse, error) {
 		return e.config.List(ctx, request)
 	})
 }

@@ -20,7 +20,7 @@ func (c *Client) Login(ctx context.Context, idToken string) (*apiv1.LoginRespons
 // ListServices returns the services that the identity may dial.
 func (c *Client) ListServices(ctx context.Context, request *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
 	request = &apiv1.ListServicesRequest{MinIndex: max(request.MinIndex, c.Index()), Linearizable: request.Linearizable, IdToken: request.IdToken}
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListServicesResponse, error) {
+	return callIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListServicesResponse, error) {
 		return e.device.ListServices(ctx, request)
 	})
 }

@@ -145,6 +145,9 @@ func (m *silenceMonitor) measureSilence() time.Duration {
 	return 0
 }
 
+// isSilent reflects the last call of measureSilence.
+func (m *silenceMonitor) isSilent() bool { return m.silence >= hedgeSilence }
+
 type observedNetwork struct {
 	wire.Network
 	endpoint *endpoint

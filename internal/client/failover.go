@@ -32,6 +32,9 @@ type retryPolicy struct {
 	quorumWindow time.Duration
 	// silenceLimit is the silence after which an attempt is abandoned.
 	silenceLimit time.Duration
+	// failoverLimit, if set, is the time from the first attempt at which a request
+	// that has lost a controller ends, because the next may take most of the 1 s limit again.
+	failoverLimit time.Duration
 }
 
 // retryWindow is the time from the first attempt in which other refusals start another.
@@ -41,6 +44,14 @@ var (
 	readPolicy  = retryPolicy{quorumWindow: 150 * time.Millisecond, silenceLimit: connectionTimeout}
 	writePolicy = retryPolicy{hasEffect: true, quorumWindow: 150 * time.Millisecond, silenceLimit: 750 * time.Millisecond}
 )
+
+func selectReadPolicy(linearizable bool) retryPolicy {
+	policy := readPolicy
+	if linearizable {
+		policy.failoverLimit = 875 * time.Millisecond
+	}
+	return policy
+}
 
 // pool is the set of controllers that a client may use.
 type pool struct {
@@ -87,6 +98,8 @@ type failover[Response any] struct {
 	running        []*silenceMonitor
 	firstAttemptAt time.Time
 	refusal        *apierror.Error
+	// lostConnection means that an attempt ended in a transport failure.
+	lostConnection bool
 }
 
 // call sends a request to one responsive controller at a time, until one serves
@@ -115,7 +128,11 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 	defer ticker.Stop()
 	for {
 		var candidates <-chan probeResult
-		if allSilent := f.checkRunningAttempts(); allSilent && f.mayStartAttempt() {
+		allSilent := f.checkRunningAttempts()
+		if f.isFailoverOverdue() {
+			return nil, f.abandonFailover()
+		}
+		if allSilent && f.mayStartAttempt() {
 			if f.first != nil {
 				f.pool.probeExcept(f.first, f.probes)
 				f.first = nil
@@ -170,7 +187,7 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 	allSilent, expired := true, false
 	for _, monitor := range f.running {
 		silence := monitor.measureSilence()
-		allSilent = allSilent && silence >= hedgeSilence
+		allSilent = allSilent && monitor.isSilent()
 		expired = expired || silence >= f.policy.silenceLimit
 	}
 	// A hedge extends a read, but a write is due within its limit regardless.
@@ -181,6 +198,24 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 		f.running, f.pendingProbes = nil, 0
 	}
 	return allSilent
+}
+
+// isFailoverOverdue never holds for a slow answer from the only controller that was asked.
+func (f *failover[Response]) isFailoverOverdue() bool {
+	return f.policy.failoverLimit != 0 && (f.lostConnection || slices.ContainsFunc(f.running, (*silenceMonitor).isSilent)) &&
+		time.Since(f.firstAttemptAt) >= f.policy.failoverLimit
+}
+
+func (f *failover[Response]) abandonFailover() error {
+	for _, monitor := range f.running {
+		if monitor.isSilent() {
+			f.recordUnanswered(monitor.endpoint, "no response")
+		} else {
+			f.recordRefusal(apierror.New(apierror.NoQuorum, "one controller was lost, and controller %s confirmed no majority within timeout=%s",
+				monitor.endpoint.address, f.policy.failoverLimit))
+		}
+	}
+	return f.describeFailure()
 }
 
 func (f *failover[Response]) mayStartAttempt() bool {
@@ -214,6 +249,7 @@ func (f *failover[Response]) recordFailure(result attemptResult[Response]) error
 	answer := decodeAnswer(result.err)
 	switch {
 	case answer == nil:
+		f.lostConnection = true
 		f.recordUnanswered(result.monitor.endpoint, result.err.Error())
 		return nil
 	case slices.Contains(apicodec.Refusals, answer.Code):
