@@ -164,8 +164,8 @@ func TestEndlessRequestIsRefused(t *testing.T) {
 	c := startCluster(t, 1)
 	start := time.Now()
 	result := sendHTTP(t, c.newHTTPClient(""), c.formatURL(apiv1connect.DeviceServiceEnrollProcedure), endlessReader{})
-	if elapsed := time.Since(start); result.statusCode != http.StatusTooManyRequests || elapsed > 10*time.Second {
-		t.Errorf("result = %+v after %s, expected status 429 well before the read timeout", result, elapsed)
+	if elapsed := time.Since(start); result.statusCode != http.StatusBadRequest || result.errorCode != "INVALID_ARGUMENT" || elapsed > 10*time.Second {
+		t.Errorf("result = %+v after %s, expected status 400 and INVALID_ARGUMENT well before the read timeout", result, elapsed)
 	}
 }
 

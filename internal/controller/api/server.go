@@ -4,6 +4,7 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"time"
 
@@ -114,12 +115,28 @@ func encodeError(err error) error {
 // other body there. Connect's own limit bounds the decompressed message, but
 // reads the rest of an oversized body to report its size.
 func limitBody(next http.Handler, maxSize int64) http.Handler {
-	return checkBeforeBody(http.MaxBytesHandler(next, maxSize), func(request *http.Request) error {
+	withCodedError := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// MaxBytesHandler passes a copy of the request.
+		request.Body = limitedBody{request.Body}
+		next.ServeHTTP(writer, request)
+	})
+	return checkBeforeBody(http.MaxBytesHandler(withCodedError, maxSize), func(request *http.Request) error {
 		if request.ContentLength > maxSize {
 			return apierror.New(apierror.InvalidArgument, "the request has %d bytes, expected at most %d", request.ContentLength, maxSize)
 		}
 		return nil
 	})
+}
+
+// limitedBody reports the size limit as INVALID_ARGUMENT. Connect would answer 429, which invites a retry.
+type limitedBody struct{ io.ReadCloser }
+
+func (b limitedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if exceeded, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		err = encodeError(apierror.New(apierror.InvalidArgument, "the request has more than %d bytes", exceeded.Limit))
+	}
+	return count, err
 }
 
 func checkBeforeBody(next http.Handler, check func(*http.Request) error) http.Handler {
