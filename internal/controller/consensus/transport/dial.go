@@ -76,7 +76,7 @@ func (t *Transport) maintainLane(peer *link, lane peerv1.Lane) {
 		conn, secured, err := t.dial(peer, address, &peerv1.Hello{Lane: lane})
 		if err != nil {
 			if failureCount++; failureCount == 10 && lane == peerv1.Lane_LANE_CONTROL {
-				t.options.Logger.Warn("controller is unreachable", "controller", peer.info.Name, "error", err)
+				t.options.Logger.Warn("controller is unreachable", "peer", peer.info.Name, "error", err)
 			}
 			continue
 		}
