@@ -258,6 +258,7 @@ func (d *dialer) waitForAnswer(ctx context.Context, channel *channel, search *ci
 		}
 		if routed != nil && canRepeat && !isTimingAnswer {
 			isTimingAnswer = true
+			search.answerTimeout = max(search.answerTimeout, time.Duration(routed.AnswerTimeoutMs)*time.Millisecond)
 			timer.Reset(search.answerTimeout)
 		}
 		select {

@@ -18,7 +18,7 @@ const (
 	// A stream that has been idle for minIdleTime resumes within its idle time
 	// or maxResumeDelay, whichever is less, or as soon as it has output.
 	minIdleTime    = 2 * time.Second
-	maxResumeDelay = 10 * time.Second
+	maxResumeDelay = 40 * time.Second
 	// maxAttachments bounds the circuits of one stream.
 	maxAttachments = 3
 	// stalledProbeCount is the number of unanswered probes at which a client

@@ -144,7 +144,7 @@ func (c *call) selectTarget(now clock.Instant) *session {
 	region := c.pool.options.State.Config().GetRegion()
 	for _, candidate := range c.pool.sessions {
 		// A full send queue would close the connection, so a call waits for half of it to be free.
-		if !candidate.isResponsive(now) || !c.mayAnswer(candidate) || candidate.conn.QueueSize() >= limits.MaxQueueSize ||
+		if !candidate.isResponsive(now) || !c.mayAnswer(candidate) || candidate.conn.QueueSize() >= limits.MaxQueueSize || candidate.isCongested(now) ||
 			slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.target == candidate }) {
 			continue
 		}

@@ -90,6 +90,9 @@ func (p *Pool) sendLocked(target *session, message *wirev1.RouterMessage, reques
 		p.lastRequestID++
 		message.RequestId, request.sentAt = p.lastRequestID, clock.ReadProcessClock()
 		target.requests[message.RequestId] = request
+		if request.timed {
+			target.calls = append(target.calls, message.RequestId)
+		}
 	}
 	// An error closes the connection, which fails its requests.
 	_ = target.conn.SendMessage(message)
@@ -119,8 +122,12 @@ func (p *Pool) Tick(now clock.Instant) {
 	var due []*session
 	p.mutex.Lock()
 	for _, current := range p.sessions {
+		current.updateDamping(now)
 		if now < current.heartbeatAt {
 			continue
+		}
+		if current.isSilentFor(now, closeTimeout) {
+			current.conn.Close()
 		}
 		current.heartbeatAt = now.Add(heartbeatInterval)
 		due = append(due, current)
@@ -133,9 +140,6 @@ func (p *Pool) Tick(now clock.Instant) {
 	}
 	p.mutex.Unlock()
 	for _, current := range due {
-		if now.Sub(current.conn.LastReceived()) >= closeTimeout {
-			current.conn.Close()
-		}
 		_ = current.conn.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.options.Handler.NewHeartbeat()}})
 	}
 	for _, request := range expired {

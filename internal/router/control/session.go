@@ -21,10 +21,20 @@ const (
 	freshAge = 5 * time.Second
 	// currentAge is well below freshAge. When quorum is lost the survivors turn
 	// stale a moment apart, which must not move circuits between them.
-	currentAge     = 2500 * time.Millisecond
-	requestTimeout = 5 * time.Second
-	minHedgeMargin = 20 * time.Millisecond
-	maxHedgeMargin = 150 * time.Millisecond
+	currentAge = 2500 * time.Millisecond
+	// requestTimeout is long, because a request on a live connection is late and
+	// not lost, and repeating it would lengthen the queue.
+	requestTimeout = 30 * time.Second
+	// A controller that recovers from silence was only slow. For dampingTime its
+	// silence timeouts are dampingFactor times as long.
+	dampingTime   = 20 * time.Second
+	dampingFactor = 3
+	// A controller is congested while it leaves minWindow calls unanswered and
+	// the oldest for congestionDelay. It then gets no more, which bounds its queue.
+	minWindow       = 2
+	congestionDelay = 500 * time.Millisecond
+	minHedgeMargin  = 20 * time.Millisecond
+	maxHedgeMargin  = 2 * time.Second
 )
 
 var limits = wire.Limits{MaxFrameSize: 64 << 20, MaxQueueSize: 16 << 20}
@@ -45,6 +55,10 @@ type session struct {
 	outdated bool
 	// overdueAt is when a request was last found unanswered in complete silence.
 	overdueAt, heartbeatAt clock.Instant
+	wasSilent              bool
+	dampedUntil            clock.Instant
+	// calls holds the request IDs of the calls that may be unanswered, oldest first.
+	calls []uint64
 	// These are the estimators of RFC 6298, and the least sample.
 	smoothedLatency, latencyDeviation, minLatency time.Duration
 }
@@ -57,7 +71,32 @@ type pendingRequest struct {
 }
 
 func (s *session) isResponsive(now clock.Instant) bool {
-	return s.status.GetReady() && now.Sub(s.conn.LastReceived()) < silenceTimeout
+	return s.status.GetReady() && !s.isSilentFor(now, silenceTimeout)
+}
+
+func (s *session) isSilentFor(now clock.Instant, timeout time.Duration) bool {
+	if now < s.dampedUntil {
+		timeout *= dampingFactor
+	}
+	return now.Sub(s.conn.LastReceived()) >= timeout
+}
+
+// updateDamping notices a controller that answers again after being taken for silent.
+func (s *session) updateDamping(now clock.Instant) {
+	silent := now.Sub(s.conn.LastReceived()) >= silenceTimeout
+	if s.wasSilent && !silent {
+		s.dampedUntil = now.Add(dampingTime)
+	}
+	s.wasSilent = silent
+}
+
+func (s *session) isCongested(now clock.Instant) bool {
+	for ; len(s.calls) > 0; s.calls = s.calls[1:] {
+		if oldest, pending := s.requests[s.calls[0]]; pending {
+			return len(s.calls) >= minWindow && now.Sub(oldest.sentAt) >= s.minLatency+congestionDelay
+		}
+	}
+	return false
 }
 
 func (s *session) isSuspect(now clock.Instant) bool {

@@ -123,6 +123,7 @@ func (t *Ingress) AcceptRoute(now clock.Instant, clusterTime time.Time, sequence
 	circuit.device.Endpoint.SendMessage(&wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Routed{Routed: &wirev1.Routed{
 		Channel: circuit.channel, HostId: content.HostId, Binding: content.Binding, EgressId: content.EgressId,
 		Path: circuit.path.route.IDs(), Sequence: sequence, Index: content.Index,
+		AnswerTimeoutMs: uint32((2 * t.computeHedgeDelay(circuit.path)).Milliseconds()),
 	}}})
 	t.announcePath(now, circuit)
 	if circuit.dial.droppedSegment {

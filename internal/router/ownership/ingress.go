@@ -82,8 +82,11 @@ type Ingress struct {
 	lastEpoch    ids.Epoch
 	lastNonce    uint64
 	circuits     map[uint64]*ingressCircuit
-	// urgent holds the circuits that wait for an acknowledgment or a path.
+	// urgent holds the circuits that wait for an acknowledgment.
 	urgent map[uint64]*ingressCircuit
+	// outages holds the circuits that wait for a path, which are visited at outagesAt.
+	outages   map[uint64]*ingressCircuit
+	outagesAt clock.Instant
 	// deferred holds the idle circuits on broken paths, which are repaired from deferredAt on.
 	deferred   map[uint64]*ingressCircuit
 	deferredAt clock.Instant
@@ -103,6 +106,9 @@ type Ingress struct {
 	// owners is sorted by ID.
 	owners []*owner
 
+	// queueingDelay estimates by how much acknowledgments exceed their paths' round trips.
+	queueingDelay time.Duration
+
 	wakeAt, backupAt, sweepAt, checkAt clock.Instant
 }
 
@@ -115,6 +121,7 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 		self: self, incarnation: incarnation, output: output, observer: observer,
 		circuits:      map[uint64]*ingressCircuit{},
 		urgent:        map[uint64]*ingressCircuit{},
+		outages:       map[uint64]*ingressCircuit{},
 		deferred:      map[uint64]*ingressCircuit{},
 		unprotected:   map[uint64]*ingressCircuit{},
 		sessionLimits: map[uint64]clock.Instant{},
@@ -215,6 +222,9 @@ func (t *Ingress) HandleFrame(now clock.Instant, arrival route.Path, frame Frame
 func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit, frame Frame) {
 	switch frame.Kind {
 	case KindAck, KindReturnData:
+		if circuit.state == stateOpening && frame.Version == 1 {
+			t.recordOpenLatency(now.Sub(circuit.dial.openedAt) - circuit.path.roundTrip)
+		}
 		circuit.state, circuit.dial = stateEstablished, nil
 		if !circuit.acknowledged && frame.Version == circuit.version {
 			circuit.acknowledged, circuit.path.watched = true, !circuit.path.broken
@@ -302,6 +312,7 @@ func (t *Ingress) removeCircuit(circuit *ingressCircuit) {
 	delete(circuit.device.dialed, circuit.channel)
 	delete(t.circuits, circuit.sequence)
 	delete(t.urgent, circuit.sequence)
+	delete(t.outages, circuit.sequence)
 	delete(t.deferred, circuit.sequence)
 	delete(t.unprotected, circuit.sequence)
 	delete(t.sessionLimits, circuit.sequence)

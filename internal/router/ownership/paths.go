@@ -17,6 +17,8 @@ const (
 	// over a controller's view of the topology.
 	failureMemory = 2 * time.Second
 	maxDownLinks  = 32
+	// maxHintCount bounds the failed links that one request names.
+	maxHintCount = 8
 	// probeInterval is the least time between two probes of one path.
 	probeInterval = 200 * time.Millisecond
 	// minProbeTimeout is long, because links report real failures sooner. A late
@@ -197,7 +199,7 @@ func (t *Ingress) isLinkDown(now clock.Instant, link route.Link) bool {
 
 func (t *Ingress) listDownLinks(now clock.Instant) []*wirev1.Link {
 	var links []*wirev1.Link
-	for _, down := range t.downLinks {
+	for _, down := range t.downLinks[max(len(t.downLinks)-maxHintCount, 0):] {
 		if now < down.expiry {
 			links = append(links, &wirev1.Link{From: uint32(down.link.From), To: uint32(down.link.To)})
 		}
@@ -263,7 +265,8 @@ func (t *Ingress) handleProbeAck(now clock.Instant, path *pathState, nonce uint6
 		t.downLinks = slices.DeleteFunc(t.downLinks, func(down downLink) bool { return path.route.Contains(down.link) })
 	}
 	path.watched = !path.broken
-	if len(t.urgent) > 0 {
-		t.scheduleWake(now.Add(wakeGranularity))
+	if len(t.outages) > 0 {
+		t.outagesAt = now
+		t.scheduleWake(now.Add(2 * wakeGranularity))
 	}
 }

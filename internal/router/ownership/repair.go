@@ -34,13 +34,20 @@ type repairState struct {
 	// outageStart is 0 while the circuit has a working path.
 	outageStart clock.Instant
 	// request is the reroute that the owner has not answered yet.
-	request     *rerouteRequest
-	requestedAt clock.Instant
+	request      *rerouteRequest
+	requestedAt  clock.Instant
+	requestCount int
 	// topologyVersion is the owner's when it was last asked for a backup.
 	topologyVersion uint64
 	// offer is a reroute that waits for the answer to a probe above offerNonce.
 	offer      ticket
 	offerNonce uint64
+}
+
+// computeRetryInterval grows with the requests that did not help, so that
+// circuits that cannot be repaired do not load the owner.
+func (r *repairState) computeRetryInterval() time.Duration {
+	return rerouteInterval * time.Duration(min(max(r.requestCount-1, 1), 3))
 }
 
 // Wake handles due retries and broken paths.
@@ -49,11 +56,26 @@ func (t *Ingress) Wake(now clock.Instant) {
 	if t.pathsChanged {
 		t.pathsChanged = false
 		t.classifyCircuits(now)
+		t.outagesAt = now
 	}
 	for _, circuit := range iterateSorted(t.urgent) {
 		t.repairCircuit(now, circuit)
 	}
+	if now >= t.outagesAt {
+		t.outagesAt = now.Add(probeInterval)
+		for _, circuit := range iterateSorted(t.outages) {
+			t.repairCircuit(now, circuit)
+		}
+	}
+	t.scheduleOutages(t.outagesAt)
 	t.flushReroutes(now)
+}
+
+func (t *Ingress) scheduleOutages(deadline clock.Instant) {
+	if len(t.outages) > 0 {
+		t.outagesAt = min(t.outagesAt, deadline)
+		t.scheduleWake(t.outagesAt)
+	}
 }
 
 // classifyCircuits finds the circuits that newly broken paths affect.
@@ -63,7 +85,7 @@ func (t *Ingress) classifyCircuits(now clock.Instant) {
 	}
 	for sequence, circuit := range t.circuits {
 		switch {
-		case circuit.state == stateDialing || t.urgent[sequence] != nil:
+		case circuit.state == stateDialing || t.urgent[sequence] != nil || isInOutage(circuit):
 		case !circuit.path.broken:
 			t.noteMissingBackup(now, circuit)
 		case now.Sub(circuit.activeAt) >= idleTime:
@@ -112,8 +134,9 @@ func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
 	switch {
 	case circuit.state == stateClosed:
 	case isInOutage(circuit):
-		t.urgent[circuit.sequence] = circuit
-		t.scheduleWake(now.Add(probeInterval))
+		delete(t.urgent, circuit.sequence)
+		t.outages[circuit.sequence] = circuit
+		t.scheduleOutages(now.Add(probeInterval))
 	case !circuit.acknowledged:
 		t.urgent[circuit.sequence] = circuit
 		t.scheduleWake(max(circuit.retryAt, now.Add(wakeGranularity)))
@@ -202,7 +225,7 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 		t.probePath(now, path)
 	}
 	offerWorks := repair.offer.findBackup(nil) != nil
-	if repair.request == nil && !offerWorks && (repair.requestedAt == 0 || now.Sub(repair.requestedAt) >= rerouteInterval) {
+	if repair.request == nil && !offerWorks && (repair.requestedAt == 0 || now.Sub(repair.requestedAt) >= repair.computeRetryInterval()) {
 		t.queueReroute(now, circuit, false)
 	}
 }
@@ -210,6 +233,7 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 // switchPath moves the circuit to path, which its ticket lists.
 func (t *Ingress) switchPath(now clock.Instant, circuit *ingressCircuit, path *pathState) {
 	t.cancelReroute(circuit)
+	delete(t.outages, circuit.sequence)
 	circuit.path = path
 	t.observe(EventPathSwitched, circuit, circuit.owner.id, circuit.epoch)
 	t.queueDelegation(circuit)
@@ -225,8 +249,16 @@ func (t *Ingress) announcePath(now clock.Instant, circuit *ingressCircuit) {
 	t.sendAnnouncement(now, circuit)
 }
 
+func (t *Ingress) recordOpenLatency(excess time.Duration) {
+	t.queueingDelay += (min(max(excess, 0), openTimeout) - t.queueingDelay) / 8
+}
+
+func (t *Ingress) computeHedgeDelay(path *pathState) time.Duration {
+	return path.roundTrip*3/2 + minHedgeDelay + 3*t.queueingDelay
+}
+
 func (t *Ingress) sendAnnouncement(now clock.Instant, circuit *ingressCircuit) {
-	delay := circuit.path.roundTrip*3/2 + minHedgeDelay
+	delay := t.computeHedgeDelay(circuit.path)
 	frame := t.newFrame(circuit, KindSwitch, nil)
 	if circuit.state == stateOpening {
 		frame.Kind, frame.Payload = KindOpen, circuit.dial.request.Segment

@@ -43,6 +43,7 @@ func (t *Ingress) queueReroute(now clock.Instant, circuit *ingressCircuit, keepP
 	}
 	request := &rerouteRequest{circuit: circuit, epoch: circuit.epoch, keepPath: keepPath}
 	circuit.repair.request, circuit.repair.requestedAt = request, now
+	circuit.repair.requestCount++
 	circuit.owner.reroutes = append(circuit.owner.reroutes, request)
 	t.scheduleWake(now)
 }
@@ -81,7 +82,7 @@ func (t *Ingress) requestBackups(now clock.Instant) {
 		}
 		interval := backupRetryInterval
 		if repair.topologyVersion != topologyVersion {
-			interval = rerouteInterval
+			interval = repair.computeRetryInterval()
 		}
 		switch dueAt := repair.requestedAt.Add(interval); {
 		case repair.request != nil:

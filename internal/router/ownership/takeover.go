@@ -13,7 +13,9 @@ import (
 
 const (
 	batchSize         = 512
-	maxPendingBatches = 8
+	maxPendingBatches = 4
+	// maxReleaseCount bounds the releases that wait for a silent controller.
+	maxReleaseCount = 1 << 14
 	// maxIndexLag is how long an owner may stay behind another controller. It
 	// bounds how long a revocation that any reachable controller knows is unenforced.
 	maxIndexLag = 5 * time.Second
@@ -30,7 +32,7 @@ const (
 // ControllerState is the router's view of a responsive controller.
 type ControllerState struct {
 	ID ids.Controller
-	// Connection changes with each new control connection, after which the
+	// Connection is nonzero, and changes with each new control connection, after which the
 	// controller may have lost records.
 	Connection uint64
 	// Fresh is false if the controller missed five lease renewals while another is current.
@@ -71,14 +73,19 @@ func (t *Ingress) findOwner(id ids.Controller) *owner {
 	return t.owners[index]
 }
 
-// release queues the deletion of a record. The records of a silent controller
-// are deleted by epoch when it returns.
+// release queues the deletion of a record.
 func (o *owner) release(sequence uint64, epoch ids.Epoch) {
 	o.mayHoldRecords = true
-	if o.responsive {
+	if !o.responsive && len(o.releases) >= maxReleaseCount {
+		o.requireRebuild()
+	}
+	if o.responsive || o.state.Connection != 0 {
 		o.releases = append(o.releases, &wirev1.CircuitEpoch{Sequence: sequence, Epoch: uint64(epoch)})
 	}
 }
+
+// requireRebuild makes a silent controller's records be deleted by epoch when it returns.
+func (o *owner) requireRebuild() { o.state.Connection, o.releases = 0, nil }
 
 // admitCommand is the ownership rule: only the current owner, at the current
 // epoch, commands a circuit.
@@ -118,11 +125,11 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 	for _, owner := range t.owners {
 		index := slices.IndexFunc(controllers, func(state ControllerState) bool { return state.ID == owner.id })
 		if index < 0 {
-			owner.responsive, owner.releases = false, nil
+			owner.responsive = false
 			continue
 		}
 		state := controllers[index]
-		if !owner.responsive || owner.state.Connection != state.Connection {
+		if owner.state.Connection != state.Connection {
 			returned = append(returned, owner)
 		}
 		if owner.state.TopologyVersion != state.TopologyVersion {
@@ -180,6 +187,8 @@ func (t *Ingress) takeOver(previous, successor *owner) {
 	if previous.responsive {
 		previous.releasedBelow, previous.releases = t.lastEpoch, nil
 		t.sendRelease(previous, &wirev1.Release{BelowEpoch: uint64(t.lastEpoch)})
+	} else {
+		previous.requireRebuild()
 	}
 	for _, circuit := range previous.delegations {
 		circuit.queued = false
@@ -196,7 +205,7 @@ func (t *Ingress) takeOver(previous, successor *owner) {
 		}
 	}
 	// Circuits without a path go first, as reroute requests.
-	t.scheduleWake(0)
+	t.scheduleOutages(0)
 	t.backupAt = 0
 }
 

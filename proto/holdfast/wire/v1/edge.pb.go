@@ -785,16 +785,19 @@ func (x *OpenChannel) GetAvoidBindings() []uint64 {
 // Routed precedes the opening frame. A CloseChannel that arrives without a
 // Routed before it proves that no host received the first segment.
 type Routed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       uint64                 `protobuf:"varint,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	HostId        uint32                 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
-	Binding       uint64                 `protobuf:"fixed64,3,opt,name=binding,proto3" json:"binding,omitempty"`
-	EgressId      uint32                 `protobuf:"varint,4,opt,name=egress_id,json=egressId,proto3" json:"egress_id,omitempty"`
-	Path          []uint32               `protobuf:"varint,5,rep,packed,name=path,proto3" json:"path,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Channel  uint64                 `protobuf:"varint,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	HostId   uint32                 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Binding  uint64                 `protobuf:"fixed64,3,opt,name=binding,proto3" json:"binding,omitempty"`
+	EgressId uint32                 `protobuf:"varint,4,opt,name=egress_id,json=egressId,proto3" json:"egress_id,omitempty"`
+	Path     []uint32               `protobuf:"varint,5,rep,packed,name=path,proto3" json:"path,omitempty"`
+	Sequence uint64                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Index    uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	// How long to wait for the host before opening another circuit. It grows
+	// under congestion, when more circuits would only add load.
+	AnswerTimeoutMs uint32 `protobuf:"varint,8,opt,name=answer_timeout_ms,json=answerTimeoutMs,proto3" json:"answer_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Routed) Reset() {
@@ -872,6 +875,13 @@ func (x *Routed) GetSequence() uint64 {
 func (x *Routed) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Routed) GetAnswerTimeoutMs() uint32 {
+	if x != nil {
+		return x.AnswerTimeoutMs
 	}
 	return 0
 }
@@ -1108,7 +1118,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\ahost_id\x18\x05 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x06 \x01(\x06R\abinding\x12%\n" +
 	"\x0eavoid_egresses\x18\a \x03(\rR\ravoidEgresses\x12%\n" +
-	"\x0eavoid_bindings\x18\b \x03(\x06R\ravoidBindings\"\xb8\x01\n" +
+	"\x0eavoid_bindings\x18\b \x03(\x06R\ravoidBindings\"\xe4\x01\n" +
 	"\x06Routed\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\x04R\achannel\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\rR\x06hostId\x12\x18\n" +
@@ -1116,7 +1126,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\tegress_id\x18\x04 \x01(\rR\begressId\x12\x12\n" +
 	"\x04path\x18\x05 \x03(\rR\x04path\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\"\x9e\x01\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12*\n" +
+	"\x11answer_timeout_ms\x18\b \x01(\rR\x0fanswerTimeoutMs\"\x9e\x01\n" +
 	"\bIncoming\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\x04R\achannel\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1f\n" +

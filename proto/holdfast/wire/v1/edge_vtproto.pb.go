@@ -365,6 +365,7 @@ func (m *Routed) CloneVT() *Routed {
 	r.EgressId = m.EgressId
 	r.Sequence = m.Sequence
 	r.Index = m.Index
+	r.AnswerTimeoutMs = m.AnswerTimeoutMs
 	if rhs := m.Path; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1179,6 +1180,9 @@ func (this *Routed) EqualVT(that *Routed) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.AnswerTimeoutMs != that.AnswerTimeoutMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2145,6 +2149,11 @@ func (m *Routed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnswerTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnswerTimeoutMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -2813,6 +2822,9 @@ func (m *Routed) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.AnswerTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnswerTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4815,6 +4827,25 @@ func (m *Routed) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswerTimeoutMs", wireType)
+			}
+			m.AnswerTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnswerTimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
