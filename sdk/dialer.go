@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/stream"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -21,6 +22,8 @@ const (
 	// hostAbsenceTimeout is how long a stream waits for an offline host, whose
 	// routers may be restarting.
 	hostAbsenceTimeout = 15 * time.Second
+	// closedHostTimeout applies instead if the host's end closed its router connection.
+	closedHostTimeout = 3 * time.Second
 	// openAbsenceTimeout is shorter, because the caller of DialEarly may know
 	// that its request is safe to repeat at another host.
 	openAbsenceTimeout = 3 * time.Second
@@ -164,7 +167,7 @@ func (d *dialer) resume() {
 		}
 		if d.stream.State().Attached {
 			lost = outage{}
-		} else if lost.isFinal(err, hostAbsenceTimeout) || (!isTransient(err) && !errors.Is(err, ErrLeaseExpired)) {
+		} else if lost.isFinal(err, d.selectAbsenceTimeout()) || (!isTransient(err) && !errors.Is(err, ErrLeaseExpired)) {
 			d.stream.Fail(fmt.Errorf("resume: %w", err))
 			return
 		}
@@ -172,6 +175,15 @@ func (d *dialer) resume() {
 			return
 		}
 	}
+}
+
+func (d *dialer) selectAbsenceTimeout() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if apierror.HasReason(d.current.failure, apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED) {
+		return closedHostTimeout
+	}
+	return hostAbsenceTimeout
 }
 
 // outage tracks consecutive failures to reach a stream's host.
