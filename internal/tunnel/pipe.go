@@ -19,6 +19,9 @@ var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // both, so that an application never mistakes a truncated stream for a complete
 // one. Pipe returns nil only if both directions ended with EOF.
 func Pipe(a, b net.Conn) error {
+	// If this process dies, the kernel must reset the sockets instead of sending FIN.
+	setLinger(a, 0)
+	setLinger(b, 0)
 	first, second := &endpoint{conn: a}, &endpoint{conn: b}
 	reverseResult := make(chan error, 1)
 	go func() { reverseResult <- copyUntilEOF(first, second) }()
@@ -107,7 +110,15 @@ func isDisconnectedSocket(conn net.Conn) bool {
 	return err == nil && peerError != nil
 }
 
+func setLinger(conn net.Conn, seconds int) {
+	if socket, ok := conn.(*net.TCPConn); ok {
+		_ = socket.SetLinger(seconds)
+	}
+}
+
 func closeWrite(conn net.Conn) error {
+	// The output is complete, so a later Close must deliver what is queued.
+	setLinger(conn, -1)
 	if halfCloser, ok := conn.(interface{ CloseWrite() error }); ok {
 		return halfCloser.CloseWrite()
 	}
