@@ -54,7 +54,7 @@ func (c *cluster) openEndpoints(identityFile string) []endpoint {
 
 // performCall runs operation with requestTimeout, and returns its times and result code.
 func (r *recorder) performCall(client, controller string, operation func(context.Context) error) call {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := r.newTimeoutContext(requestTimeout)
 	defer cancel()
 	start := r.readClock()
 	err := operation(ctx)

@@ -65,6 +65,11 @@ func (h *history) listEstablishedStreams() []stream {
 	return slices.DeleteFunc(slices.Clone(h.Streams), func(s stream) bool { return s.ReceivedCount == 0 || strings.HasPrefix(s.Client, "victim-") })
 }
 
+// isDisrupted reports whether s may have lost an endpoint.
+func (h *history) isDisrupted(s stream) bool {
+	return slices.ContainsFunc(h.Disruptions, s.overlaps) || s.Service == routerService && h.isNodeFaulty(hostingRouter, s.interval)
+}
+
 // listFlowStalls omits the proxy's wait for its dial, which precedes the first byte.
 func (s stream) listFlowStalls() []interval {
 	return slices.DeleteFunc(slices.Clone(s.Stalls), func(stall interval) bool { return stall.Start == s.Start })
@@ -87,7 +92,7 @@ func verifyIntactPaths(h *history, v *verdict) {
 func verifyStreamSurvival(h *history, v *verdict) {
 	for _, s := range h.listEstablishedStreams() {
 		aborted := s.Aborted || s.Ending == endingHostAbort && s.SentCount > hostAbortOffset
-		if !aborted && !slices.ContainsFunc(h.Disruptions, s.overlaps) {
+		if !aborted && !h.isDisrupted(s) {
 			v.require(s.Code == codeEOF && !s.WriteConsumedReset, "reset without cause: %+v", s)
 		}
 	}
@@ -97,7 +102,7 @@ func verifyStreamSurvival(h *history, v *verdict) {
 func verifyRepairs(h *history, v *verdict) {
 	for _, repair := range h.Repairs {
 		for _, s := range h.listEstablishedStreams() {
-			if s.Start < repair.Start && repair.Start < s.End && !slices.ContainsFunc(h.Disruptions, s.overlaps) {
+			if s.Start < repair.Start && repair.Start < s.End && !h.isDisrupted(s) {
 				v.require(!slices.ContainsFunc(s.listFlowStalls(), func(stall interval) bool {
 					return stall.Start < repair.Start+time.Second && stall.End >= repair.End
 				}), "not repaired during %+v: %+v", repair, s)

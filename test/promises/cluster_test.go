@@ -27,6 +27,9 @@ const (
 	// echoService has two SDK hosts, and tunnelService has one `holdfast host`.
 	echoService   = "echo"
 	tunnelService = "tunnel"
+	// routerService is hosted by hostingRouter itself.
+	routerService = "direct"
+	hostingRouter = "edge-3"
 	// forbiddenClient has no policy.
 	forbiddenClient = "visitor"
 )
@@ -35,6 +38,8 @@ const baseManifest = `
 {kind: Service, name: echo, attributes: [hosted]}
 ---
 {kind: Service, name: tunnel, attributes: [hosted]}
+---
+{kind: Service, name: direct, attributes: [hosted]}
 ---
 {kind: Policy, name: dial, action: dial, identities: {any_of: [device]}, services: {any_of: [hosted, register]}}
 ---
@@ -48,9 +53,10 @@ type cluster struct {
 	Controllers   []*node `json:"controllers"`
 	Routers       []*node `json:"routers"`
 
-	recorder     `json:"-"`
-	t            *testing.T
-	directory    string
+	recorder  `json:"-"`
+	t         *testing.T
+	directory string
+	// hosts includes the proxy.
 	hosts        []*node
 	admin        []endpoint
 	devices      []*sdk.Client
@@ -65,6 +71,7 @@ type cluster struct {
 func startCluster(t *testing.T, directory string, limit time.Duration) *cluster {
 	c := &cluster{t: t, directory: directory}
 	c.startTime, c.Limit = time.Now(), limit
+	go c.measureSchedulingDelays(t.Context())
 	c.workload, c.stopWorkload = context.WithCancel(context.Background())
 	c.requireNoError(os.MkdirAll(c.resolvePath("logs"), 0o700))
 	c.startProcess("dev", binaryPath, "dev", "--dir", directory, "--session-ttl", limit.String(), "--max-isolation", limit.String())
@@ -102,6 +109,8 @@ func (c *cluster) startHosts() {
 	go serveConnections(target, func(event hostEvent) { appendEvent(&c.recorder, &c.HostEvents, event) })
 	c.hosts = append(c.hosts, c.startProcess("host-3", binaryPath, "host", "--identity", c.enroll("host-3", "host"),
 		"--service", tunnelService, "--target", target.Addr().String(), "--health-interval", "0"))
+	_, err = c.runAsAdmin(fmt.Sprintf("kind: Terminator\nname: direct\nservice: %s\nrouter: %s\ntarget: %s\n", routerService, hostingRouter, target.Addr()), "apply", "-f", "-")
+	c.requireNoError(err)
 
 	// The proxy gets a loopback port that was free a moment ago.
 	reservation, err := net.Listen("tcp", "127.0.0.1:0")
@@ -109,7 +118,7 @@ func (c *cluster) startHosts() {
 	c.proxyAddress = reservation.Addr().String()
 	identityFile := c.enroll("proxy", "device")
 	reservation.Close()
-	c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress)
+	c.hosts = append(c.hosts, c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress))
 }
 
 func (c *cluster) startProcess(name string, command ...string) *node {
@@ -185,7 +194,7 @@ func (c *cluster) checkHealth() error {
 
 func (c *cluster) checkDials() error {
 	for _, device := range c.devices {
-		for _, service := range []string{echoService, tunnelService} {
+		for _, service := range []string{echoService, tunnelService, routerService} {
 			if result := c.performDial(device, service); result.Code != codeOK {
 				return fmt.Errorf("%s cannot dial %s: %s", device.Name(), service, result.Message)
 			}

@@ -76,6 +76,10 @@ var doctoredCases = []struct {
 	{"P1 refusal", "write succeeds without quorum", func(h *history) { h.Writes[2].Attempts[0].Code = codeOK }},
 	{"P1 refusal", "new write has an unknown outcome", func(h *history) { h.Writes[2].Attempts[0].Code = codeOutcomeUnknown }},
 	{"P1 refusal", "refusal is late", func(h *history) { h.Writes[2].Attempts[0].End += time.Second }},
+	{"P1 refusal", "scheduling delay explains only part of a late refusal", func(h *history) {
+		h.Writes[2].Attempts[0].End += 2 * time.Second
+		h.SchedulingDelays = []interval{newInterval(12, 13)}
+	}},
 	{"P1 refusal", "linearizable read succeeds", func(h *history) { h.Reads[4].Code = codeOK }},
 	{"P2 prefix", "transaction applies in part", func(h *history) { h.Reads[0].Values[0][1] = "" }},
 	{"P2 prefix", "value is older than the index", func(h *history) { h.Reads[0].Index = 7 }},

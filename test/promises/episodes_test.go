@@ -26,6 +26,9 @@ var (
 		{"majority loss", (*injector).runMajorityLoss},
 		{"loss of all controllers", (*injector).runTotalLoss},
 		{"router loss", (*injector).runRouterLoss},
+		{"revocation during minority loss", (*injector).runDegradedRevocation},
+		{"maintenance", (*injector).runMaintenance},
+		{"interrupted rejoin", (*injector).runInterruptedRejoin},
 		{"churn", (*injector).runChurn},
 		{"churn", (*injector).runChurn},
 		{"forced recovery", (*injector).runForcedRecovery},
@@ -41,6 +44,69 @@ func (j *injector) runRevocation() {
 	time.Sleep(300 * time.Millisecond)
 	appendEvent(&j.recorder, &j.Revocations, j.revokeVictim(victim, chooseOne(j.random, "delete", "detach", "block")))
 	time.Sleep(revocationBound)
+}
+
+// runDegradedRevocation revokes an identity just after two controllers fail, one of which may own its circuit.
+func (j *injector) runDegradedRevocation() {
+	victim := j.openVictim()
+	j.injectRandomFaults(j.shuffleControllers()[:2]...)
+	var event revocation
+	method := chooseOne(j.random, "detach", "block")
+	j.expectEventually(checkConvergence, "a majority accepts a revocation", 15*time.Second, func() error {
+		event = j.revokeVictim(victim, method)
+		return event.toError()
+	})
+	time.Sleep(2 * revocationBound)
+	j.finishRevocation(event)
+}
+
+// finishRevocation restores the controllers that have not heard of event, and records it.
+func (j *injector) finishRevocation(event revocation) {
+	event.Uninformed.Start = j.readClock()
+	j.waitForHealth()
+	event.Uninformed.End = j.readClock() + revocationBound
+	appendEvent(&j.recorder, &j.Revocations, event)
+}
+
+// runMaintenance moves the leader, rotates a signing key and drains routers, none of which may affect a client.
+func (j *injector) runMaintenance() {
+	start := j.readClock()
+	for range 4 {
+		controller, router := chooseOne(j.random, j.Controllers...).Name, chooseOne(j.random, j.Routers...).Name
+		for _, arguments := range chooseOne(j.random,
+			[][]string{{"cluster", "transfer-leader", controller}},
+			[][]string{{"cluster", "rotate-signing-key", controller}},
+			[][]string{{"router", "drain", router}, {"router", "undrain", router}},
+		) {
+			j.logEvent("%s", strings.Join(arguments, " "))
+			j.expectEventually(checkConvergence, strings.Join(arguments, " "), 15*time.Second, func() error {
+				_, err := j.runAsAdmin("", arguments...)
+				return err
+			})
+			j.sleepBetween(500*time.Millisecond, 1500*time.Millisecond)
+		}
+	}
+	j.recordInterval(&j.Serving, start)
+}
+
+// runInterruptedRejoin replaces the disks of two controllers, and crashes random controllers while those rejoin.
+func (j *injector) runInterruptedRejoin() {
+	lost := j.shuffleControllers()[:2]
+	j.copyDisks(lost...)
+	j.injectFault(faultKill, lost...)
+	j.restoreNodes(chooseOne(j.random, diskEmpty, diskOld), lost...)
+	for range 6 {
+		j.sleepBetween(0, 700*time.Millisecond)
+		crashed := j.shuffleNodes(j.Controllers)[:1+j.random.IntN(len(j.Controllers))]
+		j.injectFault(faultKill, crashed...)
+		for _, n := range crashed {
+			disk := diskIntact
+			if slices.Contains(lost, n) {
+				disk = chooseOne(j.random, diskIntact, diskEmpty, diskOld)
+			}
+			j.restoreNodes(disk, n)
+		}
+	}
 }
 
 func (j *injector) runMinorityLoss() {
@@ -108,11 +174,7 @@ func (j *injector) runLeaseExpiry() {
 		time.Sleep(start + 2*j.Limit + time.Second - j.readClock())
 	}
 	j.recordOutage(start, survivors)
-
-	block.Uninformed.Start = j.readClock()
-	j.waitForHealth()
-	block.Uninformed.End = j.readClock() + revocationBound
-	appendEvent(&j.recorder, &j.Revocations, block)
+	j.finishRevocation(block)
 }
 
 // runStaleMajority commits writes on three controllers only. It then starts one of them without those writes,
@@ -126,6 +188,12 @@ func (j *injector) runStaleMajority() {
 	time.Sleep(1500 * time.Millisecond)
 	j.injectFault(faultKill, holders...)
 	start := j.readClock()
+	if j.random.IntN(2) == 0 {
+		// Only the transit routers remain as witnesses.
+		edges := j.selectRouters("edge")
+		j.injectFault(faultKill, edges...)
+		j.restoreNodes(diskEmpty, edges...)
+	}
 	j.restoreNodes(chooseOne(j.random, diskOld, diskOld, diskEmpty), holders[0])
 	j.restoreNodes(diskIntact, lagging...)
 	time.Sleep(5 * time.Second)
@@ -212,6 +280,10 @@ func (j *injector) runForcedRecovery() {
 
 	// Routers persist the new epoch within this time. The excluded members then return with their old disks.
 	time.Sleep(time.Second)
+	if j.random.IntN(2) == 0 {
+		j.injectFault(faultKill, survivors...)
+		j.restoreNodes(diskIntact, survivors...)
+	}
 	j.restoreNodes(diskIntact, lost...)
 	for _, n := range lost {
 		j.expectEventually(checkRecovery, n.Name+" of the old epoch exits", 15*time.Second, n.checkExited)

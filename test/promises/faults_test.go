@@ -138,7 +138,13 @@ func (r *recorder) expect(check string, met bool, format string, arguments ...an
 
 func (r *recorder) expectEventually(check, description string, timeout time.Duration, poll func() error) bool {
 	start := r.readClock()
-	err := waitUntil(timeout, poll)
+	ctx, cancel := r.newTimeoutContext(timeout)
+	defer cancel()
+	err := poll()
+	for err != nil && ctx.Err() == nil {
+		time.Sleep(50 * time.Millisecond)
+		err = poll()
+	}
 	r.expect(check, err == nil, "%s within %s of %s: %v", description, timeout, start, err)
 	return err == nil
 }

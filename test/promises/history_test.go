@@ -1,8 +1,11 @@
 package promises
 
 import (
+	"context"
 	"slices"
+	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -75,6 +78,7 @@ type dial struct {
 type stream struct {
 	call
 	ID                  uint64
+	Service             string
 	Ending              ending
 	HalfClosed, Aborted bool
 	// WriteConsumedReset means that the kernel reported the reset to the writer instead of the reader.
@@ -156,7 +160,7 @@ type history struct {
 	Serving []interval
 	// Repairs last from a router fault that leaves a path until just before the router returns.
 	Repairs []interval
-	// Disruptions are the periods in which a stream may be reset, because its host failed or it could not resume.
+	// Disruptions are the periods in which hosts and the proxy may fail, so that streams may be reset.
 	Disruptions []interval
 	// SchedulingDelays are the periods in which the test process got no CPU.
 	SchedulingDelays []interval
@@ -166,12 +170,46 @@ type history struct {
 type recorder struct {
 	mutex     sync.Mutex
 	startTime time.Time
+	// runningTime is the elapsed time without scheduling delays. Timeouts use it.
+	runningTime atomic.Int64
 	history
 }
 
 func (r *recorder) readClock() time.Duration { return time.Since(r.startTime) }
 
 func (r *recorder) measureSince(start time.Duration) interval { return interval{start, r.readClock()} }
+
+// measureSchedulingDelays advances runningTime until ctx ends. A tick that is more than one period late is a delay.
+func (r *recorder) measureSchedulingDelays(ctx context.Context) {
+	const period = 10 * time.Millisecond
+	for previous := r.readClock(); ctx.Err() == nil; {
+		time.Sleep(period)
+		elapsed := r.measureSince(previous)
+		previous = elapsed.End
+		if elapsed.length() > 2*period {
+			appendEvent(r, &r.SchedulingDelays, interval{elapsed.Start + period, elapsed.End})
+			elapsed.End = elapsed.Start + period
+		}
+		r.runningTime.Add(int64(elapsed.length()))
+	}
+}
+
+// newTimeoutContext returns a context that ends after timeout of running time.
+func (r *recorder) newTimeoutContext(timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(context.Background())
+	deadline := r.runningTime.Load() + int64(timeout)
+	go func() {
+		defer cancel()
+		for remaining := timeout; remaining > 0; remaining = time.Duration(deadline - r.runningTime.Load()) {
+			select {
+			case <-time.After(max(remaining, 10*time.Millisecond)):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
 
 func appendEvent[Event any](r *recorder, events *[]Event, event Event) {
 	r.mutex.Lock()
@@ -188,13 +226,26 @@ func (h *history) measureLatency(span interval) time.Duration {
 	return latency
 }
 
+// addRunningTime returns the time at which duration has passed since start, not counting scheduling delays.
+func (h *history) addRunningTime(start, duration time.Duration) time.Duration {
+	end := start + duration
+	first := sort.Search(len(h.SchedulingDelays), func(index int) bool { return h.SchedulingDelays[index].End > start })
+	for _, delay := range h.SchedulingDelays[first:] {
+		if delay.Start >= end {
+			break
+		}
+		end += delay.End - max(start, delay.Start)
+	}
+	return end
+}
+
 // restartAllowance covers a controller's 2 s wait for witnesses, and a router's reconnection.
 const restartAllowance = 3 * time.Second
 
 // hasFault reports whether a matching node was down or restarting during span.
 func (h *history) hasFault(span interval, matches func(fault) bool) bool {
 	return slices.ContainsFunc(h.Faults, func(f fault) bool {
-		return matches(f) && span.overlaps(interval{f.Start, f.End + restartAllowance})
+		return matches(f) && span.overlaps(interval{f.Start, h.addRunningTime(f.End, restartAllowance)})
 	})
 }
 

@@ -60,16 +60,15 @@ func (c *cluster) startControlWorkload(seed uint64) {
 		})
 	}
 	c.runPeriodically(500*time.Millisecond, c.performCommandWrite)
+	random := rand.New(rand.NewPCG(seed, 500))
+	c.runPeriodically(250*time.Millisecond, func() {
+		w := c.newWrite()
+		w.Attempts = []attempt{c.sendWrite(chooseOne(random, c.admin...), w, buildPadding()...)}
+		appendEvent(&c.recorder, &c.Writes, w)
+	})
 	for _, device := range c.devices {
 		c.runPeriodically(100*time.Millisecond, func() { c.performLookup(device) })
 	}
-	lastTick := c.readClock()
-	c.runPeriodically(10*time.Millisecond, func() {
-		if delay := c.measureSince(lastTick + 10*time.Millisecond); delay.length() > 10*time.Millisecond {
-			appendEvent(&c.recorder, &c.SchedulingDelays, delay)
-		}
-		lastTick = c.readClock()
-	})
 }
 
 func (c *cluster) newWrite() write {
@@ -101,8 +100,20 @@ func (c *cluster) performWrite(controller endpoint, random *rand.Rand) {
 	})
 }
 
-func (c *cluster) sendWrite(controller endpoint, w write) attempt {
-	puts := []*apiv1.Object{{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: w.ID}}}}
+// buildPadding returns 400 kB of objects, so that logs are compacted every 10 s and members must catch up from snapshots.
+func buildPadding() (puts []*apiv1.Object) {
+	var attributes []string
+	for index := range 20 {
+		attributes = append(attributes, fmt.Sprintf("padding-%040d", index))
+	}
+	for index := range 400 {
+		puts = append(puts, &apiv1.Object{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: fmt.Sprint("padding-", index), Attributes: attributes}}})
+	}
+	return puts
+}
+
+func (c *cluster) sendWrite(controller endpoint, w write, puts ...*apiv1.Object) attempt {
+	puts = append(puts, &apiv1.Object{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: w.ID}}})
 	for half := range 2 {
 		service := &apiv1.Service{Name: formatRegister(w.Register, half), Attributes: []string{"register", w.ID}}
 		puts = append(puts, &apiv1.Object{Body: &apiv1.Object_Service{Service: service}})

@@ -26,11 +26,12 @@ func (c *cluster) startTrafficWorkload(seed uint64) {
 	for index, device := range c.devices {
 		// Dials are open-loop, so that a slow one does not lower the offered load.
 		c.runPeriodically(50*time.Millisecond, func() { c.workers.Go(func() { c.performDial(device, echoService) }) })
-		for slot := range 3 {
-			random := rand.New(rand.NewPCG(seed, uint64(300+3*index+slot)))
+		for slot := range 4 {
+			random := rand.New(rand.NewPCG(seed, uint64(300+4*index+slot)))
+			service := []string{echoService, echoService, echoService, routerService}[slot]
 			c.runPeriodically(200*time.Millisecond, func() {
-				if connection := c.openConnection(device); connection != nil {
-					c.performRandomStream(device.Name(), connection, random)
+				if connection := c.openConnection(device, service); connection != nil {
+					c.performRandomStream(device.Name(), service, connection, random)
 				}
 			})
 		}
@@ -43,7 +44,7 @@ func (c *cluster) startTrafficWorkload(seed uint64) {
 		random := rand.New(rand.NewPCG(seed, uint64(400+slot)))
 		c.runPeriodically(200*time.Millisecond, func() {
 			if connection, err := net.Dial("tcp", c.proxyAddress); err == nil {
-				c.performRandomStream("proxy", connection, random)
+				c.performRandomStream("proxy", tunnelService, connection, random)
 			}
 		})
 	}
@@ -61,10 +62,10 @@ func (c *cluster) startTrafficWorkload(seed uint64) {
 	})
 }
 
-func (c *cluster) openConnection(client *sdk.Client) net.Conn {
+func (c *cluster) openConnection(client *sdk.Client, service string) net.Conn {
 	ctx, cancel := context.WithTimeout(c.workload, requestTimeout)
 	defer cancel()
-	connection, err := client.Dial(ctx, echoService)
+	connection, err := client.Dial(ctx, service)
 	if err != nil {
 		return nil
 	}
@@ -82,8 +83,7 @@ func (c *cluster) performDial(client *sdk.Client, service string) dial {
 		}
 		defer connection.Close()
 		event.Connected = true
-		deadline, _ := ctx.Deadline()
-		_ = connection.SetDeadline(deadline)
+		defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
 		reply, err = io.ReadAll(connection)
 		return err
 	})
@@ -94,14 +94,14 @@ func (c *cluster) performDial(client *sdk.Client, service string) dial {
 	return event
 }
 
-func (c *cluster) performRandomStream(client string, connection net.Conn, random *rand.Rand) {
+func (c *cluster) performRandomStream(client, service string, connection net.Conn, random *rand.Rand) {
 	end := []ending{endingClose, endingClose, endingClose, endingClientAbort, endingHostAbort}[random.IntN(5)]
-	c.performStream(client, connection, end, time.Duration(1+random.IntN(25))*time.Second)
+	c.performStream(client, service, connection, end, time.Duration(1+random.IntN(25))*time.Second)
 }
 
-// performStream sends 100 kB/s for duration or until the workload ends, verifies the echo, and ends the stream.
-func (c *cluster) performStream(client string, connection net.Conn, end ending, duration time.Duration) {
-	event := stream{ID: c.lastID.Add(1), Ending: end, call: call{Client: client}}
+// performStream sends 100 kB/s (2 MB/s for every eighth ID) for duration or until the workload ends, verifies the echo, and ends the stream.
+func (c *cluster) performStream(client, service string, connection net.Conn, end ending, duration time.Duration) {
+	event := stream{ID: c.lastID.Add(1), Service: service, Ending: end, call: call{Client: client}}
 	event.Start = c.readClock()
 	ctx, cancel := context.WithTimeout(c.workload, duration)
 	defer cancel()
@@ -109,6 +109,10 @@ func (c *cluster) performStream(client string, connection net.Conn, end ending, 
 	go func() {
 		defer close(sent)
 		payload, chunk := newPayload(event.ID), make([]byte, 5000)
+		if event.ID%8 == 0 {
+			chunk = make([]byte, 100_000)
+		}
+		_ = connection.SetWriteDeadline(time.Now().Add(duration + streamEndTimeout))
 		_, err := connection.Write(encodeHeader(event.ID, end))
 		for ; err == nil && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 			_, _ = payload.Read(chunk)
@@ -158,12 +162,12 @@ func (c *cluster) openVictim() *sdk.Client {
 	victim := c.openClient(fmt.Sprint("victim-", c.lastID.Add(1)), "device")
 	var connection net.Conn
 	c.requireNoError(waitUntil(convergenceTimeout, func() error {
-		if connection = c.openConnection(victim); connection == nil {
+		if connection = c.openConnection(victim, echoService); connection == nil {
 			return fmt.Errorf("%s cannot dial", victim.Name())
 		}
 		return nil
 	}))
-	c.workers.Go(func() { c.performStream(victim.Name(), connection, endingClose, time.Hour) })
+	c.workers.Go(func() { c.performStream(victim.Name(), echoService, connection, endingClose, time.Hour) })
 	c.runPeriodically(300*time.Millisecond, func() { c.performDial(victim, echoService) })
 	return victim
 }
