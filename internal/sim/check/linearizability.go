@@ -33,7 +33,8 @@ var registerModel = porcupine.Model{
 func (a *Analysis) checkLinearizability(rule *Rule) {
 	byKey := a.collectOperations()
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		operations := byKey[key]
+		rule.EventCount += len(byKey[key])
+		operations := dropImpliedReads(byKey[key])
 		verdict := porcupine.CheckOperationsTimeout(registerModel, operations, searchTimeout)
 		if verdict == porcupine.Unknown {
 			// Concurrent unread writes make the search exponential. The rule
@@ -43,11 +44,34 @@ func (a *Analysis) checkLinearizability(rule *Rule) {
 			})
 			verdict = porcupine.CheckOperationsTimeout(registerModel, operations, searchTimeout)
 		}
-		rule.EventCount += len(operations)
 		if verdict != porcupine.Ok {
 			rule.addViolation("Porcupine's verdict on the %d operations of key %d is %s", len(operations), key, verdict)
 		}
 	}
+}
+
+// dropImpliedReads keeps, of the reads of each value, the first to end and the
+// last to start. Values are unique, so a legal order holds each for one
+// interval, and an interval that meets those two reads meets the others.
+func dropImpliedReads(operations []porcupine.Operation) []porcupine.Operation {
+	firstEnd, lastStart := map[uint64]int{}, map[uint64]int{}
+	for index, operation := range operations {
+		if input := operation.Input.(registerOperation); !input.write {
+			if other, found := firstEnd[input.value]; !found || operation.Return < operations[other].Return {
+				firstEnd[input.value] = index
+			}
+			if other, found := lastStart[input.value]; !found || operation.Call > operations[other].Call {
+				lastStart[input.value] = index
+			}
+		}
+	}
+	var kept []porcupine.Operation
+	for index, operation := range operations {
+		if input := operation.Input.(registerOperation); input.write || firstEnd[input.value] == index || lastStart[input.value] == index {
+			kept = append(kept, operation)
+		}
+	}
+	return kept
 }
 
 // collectOperations leaves out writes that may never have applied and that no
