@@ -87,6 +87,8 @@ type Ingress struct {
 	// outages holds the circuits that wait for a path, which are visited at outagesAt.
 	outages   map[uint64]*ingressCircuit
 	outagesAt clock.Instant
+	// egressInquiries holds the egresses whose own links are down.
+	egressInquiries map[ids.Router]egressInquiry
 	// deferred holds the idle circuits on broken paths, which are repaired from deferredAt on.
 	deferred   map[uint64]*ingressCircuit
 	deferredAt clock.Instant
@@ -119,14 +121,15 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 	}
 	return &Ingress{
 		self: self, incarnation: incarnation, output: output, observer: observer,
-		circuits:      map[uint64]*ingressCircuit{},
-		urgent:        map[uint64]*ingressCircuit{},
-		outages:       map[uint64]*ingressCircuit{},
-		deferred:      map[uint64]*ingressCircuit{},
-		unprotected:   map[uint64]*ingressCircuit{},
-		sessionLimits: map[uint64]clock.Instant{},
-		paths:         map[route.Path]*pathState{},
-		wakeAt:        never,
+		circuits:        map[uint64]*ingressCircuit{},
+		urgent:          map[uint64]*ingressCircuit{},
+		egressInquiries: map[ids.Router]egressInquiry{},
+		outages:         map[uint64]*ingressCircuit{},
+		deferred:        map[uint64]*ingressCircuit{},
+		unprotected:     map[uint64]*ingressCircuit{},
+		sessionLimits:   map[uint64]clock.Instant{},
+		paths:           map[route.Path]*pathState{},
+		wakeAt:          never,
 	}
 }
 
@@ -279,6 +282,9 @@ func (t *Ingress) closeEgress(now clock.Instant, circuit *ingressCircuit, reason
 	path, frame := circuit.path, t.newFrame(circuit, KindClose, encodeReason(reason))
 	if backup := circuit.ticket.findBackup(path); path.broken && backup != nil {
 		path = backup
+	}
+	if path.broken && t.isEgressLost(now, circuit) {
+		return
 	}
 	if path != circuit.path || !circuit.acknowledged {
 		frame.Epoch, frame.Version, frame.Ticket = circuit.ticket.epoch, circuit.version+1, circuit.ticket.sealed

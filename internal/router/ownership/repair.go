@@ -221,6 +221,13 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 		}
 		t.probePath(now, path)
 	}
+	if t.isEgressLost(now, circuit) {
+		t.abortCircuit(now, circuit, newLostReason("the egress is unreachable"))
+		return
+	}
+	if repair.requestedAt == 0 && t.awaitInquiry(now, circuit) {
+		return
+	}
 	for _, path := range circuit.ticket.paths {
 		t.probePath(now, path)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/route"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -134,20 +133,15 @@ func (t *Ingress) handleRerouteReply(now clock.Instant, sender *owner, batch []*
 			// No topology has this version, so the request is repeated soon.
 			circuit.repair.topologyVersion = ^sender.state.TopologyVersion
 		case len(reply.SealedTickets[index]) > 0:
+			t.finishInquiry(now, request, inquiryFoundPath)
 			t.acceptReroute(now, request, reply.SealedTickets[index])
 		case !request.keepPath && sender.state.CanLogin && t.isEgressUnreachable(now, circuit):
 			// The stream can resume through the host's other router. Without
 			// logins it might get no new circuit, so then it waits for this one.
+			t.finishInquiry(now, request, inquiryFoundNone)
 			t.abortCircuit(now, circuit, newLostReason("the egress is unreachable"))
 		}
 	}
-}
-
-func (t *Ingress) isEgressUnreachable(now clock.Instant, circuit *ingressCircuit) bool {
-	return slices.ContainsFunc(circuit.ticket.paths, func(path *pathState) bool {
-		length := path.route.Len()
-		return length > 1 && t.isLinkDown(now, route.Link{From: path.route.At(length - 2), To: path.route.Destination()})
-	})
 }
 
 func (t *Ingress) acceptReroute(now clock.Instant, request *rerouteRequest, sealed []byte) {
