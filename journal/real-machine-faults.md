@@ -44,7 +44,7 @@ A linearizable listing at the end was compared with the record:
 | No answer: the connection broke or the writer's 8 s timeout passed | 25 | 12 |
 | No controller reached, or `NOT_READY` | 967 | 0 |
 
-- The slowest `NO_QUORUM` took 795 ms over HTTPS, and 945 ms through the CLI including process start. That is little slack under 1 s.
+- The slowest `NO_QUORUM` took 795 ms over HTTPS, and 945 ms through the CLI including process start. That was little slack under 1 s; the quorum timeout was then 700 ms.
   One `OUTCOME_UNKNOWN` through the CLI took 1.14 s.
 - No index went backward in 5,937 reads. Another 57 were refused with `STALE_REPLICA`.
 - All 1,579 connects succeeded. Four took 3.1 to 5.8 s: the proxy retried while all five controllers were down.

@@ -26,6 +26,7 @@ type DialFunc func(ctx context.Context) (net.Conn, error)
 // The end of ctx aborts open connections; closing the listener does not.
 func Forward(ctx context.Context, listener net.Listener, dial DialFunc, logger *slog.Logger) error {
 	return serveConnections(ctx, listener, func(incoming net.Conn) {
+		setResetOnClose(incoming, true)
 		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 		outgoing, err := dial(dialContext)
 		cancel()

@@ -19,9 +19,8 @@ var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 // both, so that an application never mistakes a truncated stream for a complete
 // one. Pipe returns nil only if both directions ended with EOF.
 func Pipe(a, b net.Conn) error {
-	// If this process dies, the kernel must reset the sockets instead of sending FIN.
-	setLinger(a, 0)
-	setLinger(b, 0)
+	setResetOnClose(a, true)
+	setResetOnClose(b, true)
 	first, second := &endpoint{conn: a}, &endpoint{conn: b}
 	reverseResult := make(chan error, 1)
 	go func() { reverseResult <- copyUntilEOF(first, second) }()
@@ -33,13 +32,24 @@ func Pipe(a, b net.Conn) error {
 
 // Abort closes conn so that its peer reads an error instead of EOF.
 func Abort(conn net.Conn) {
-	switch conn := conn.(type) {
-	case interface{ Abort() error }:
-		_ = conn.Abort()
-	case interface{ SetLinger(int) error }:
-		_ = conn.SetLinger(0)
+	if stream, ok := conn.(interface{ Abort() error }); ok {
+		_ = stream.Abort()
 	}
+	setResetOnClose(conn, true)
 	conn.Close()
+}
+
+// setResetOnClose selects whether closing a TCP socket sends RST and discards
+// its queued data. It also applies when the kernel closes the sockets of a
+// killed process, where the default FIN would look like the end of the stream.
+func setResetOnClose(conn net.Conn, enabled bool) {
+	lingerSeconds := -1
+	if enabled {
+		lingerSeconds = 0
+	}
+	if socket, ok := conn.(interface{ SetLinger(int) error }); ok {
+		_ = socket.SetLinger(lingerSeconds)
+	}
 }
 
 type endpoint struct {
@@ -110,15 +120,9 @@ func isDisconnectedSocket(conn net.Conn) bool {
 	return err == nil && peerError != nil
 }
 
-func setLinger(conn net.Conn, seconds int) {
-	if socket, ok := conn.(*net.TCPConn); ok {
-		_ = socket.SetLinger(seconds)
-	}
-}
-
 func closeWrite(conn net.Conn) error {
-	// The output is complete, so a later Close must deliver what is queued.
-	setLinger(conn, -1)
+	// The stream is complete, so its queued data must survive the final Close.
+	setResetOnClose(conn, false)
 	if halfCloser, ok := conn.(interface{ CloseWrite() error }); ok {
 		return halfCloser.CloseWrite()
 	}

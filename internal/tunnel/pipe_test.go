@@ -64,6 +64,25 @@ func TestPipePropagatesHalfClose(t *testing.T) {
 	}
 }
 
+func TestPipeDeliversDataQueuedAtClose(t *testing.T) {
+	const payloadSize = 256 << 10
+	client, server, result := startPipe(t)
+	_ = client.CloseWrite()
+	_, _ = server.Write(make([]byte, payloadSize))
+	_ = server.CloseWrite()
+	// The client reads only now, so the payload exceeds its receive window when Pipe closes.
+	select {
+	case err := <-result:
+		if err != nil {
+			t.Errorf("Pipe = %v, expected nil", err)
+		}
+	case <-time.After(time.Second):
+	}
+	if byteCount, err := io.Copy(io.Discard, client); err != nil || byteCount != payloadSize {
+		t.Errorf("Copy = %d, %v; expected %d bytes and EOF", byteCount, err, payloadSize)
+	}
+}
+
 func TestPipePropagatesReset(t *testing.T) {
 	client, server, result := startPipe(t)
 	Abort(server)
