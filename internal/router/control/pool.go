@@ -168,16 +168,19 @@ func (p *Pool) ListControllers(now clock.Instant, states []ownership.ControllerS
 	return states
 }
 
-// compareSessions prefers a controller that answers, then a fresh one, then a near one.
+// compareSessions prefers a controller that answers, then a fresh one, then the one
+// with the least distance and queueing.
 func compareSessions(now clock.Instant, region string, a, b *session) int {
 	if a.status == nil || b.status == nil {
 		return preferTrue(a.status != nil, b.status != nil)
 	}
 	distance := func(s *session) time.Duration {
+		// Latencies within one step count as equal.
+		const step = 15 * time.Millisecond
 		if s.status.Region == region {
-			return 0
+			return s.estimateQueueing(now) / step
 		}
-		return 1 + s.minLatency/(15*time.Millisecond)
+		return 1 + (s.minLatency+s.estimateQueueing(now))/step
 	}
 	return cmp.Or(
 		preferTrue(!a.isSuspect(now), !b.isSuspect(now)),

@@ -61,6 +61,9 @@ type session struct {
 	calls []uint64
 	// These are the estimators of RFC 6298, and the least sample.
 	smoothedLatency, latencyDeviation, minLatency time.Duration
+	// recentDelay follows the latency above minLatency closely, as of sampledAt.
+	recentDelay time.Duration
+	sampledAt   clock.Instant
 }
 
 type pendingRequest struct {
@@ -118,6 +121,14 @@ func (s *session) recordLatency(sample time.Duration) {
 	s.latencyDeviation += ((s.smoothedLatency - sample).Abs() - s.latencyDeviation) / 4
 	s.smoothedLatency += (sample - s.smoothedLatency) / 8
 	s.minLatency = min(s.minLatency, sample)
+	now := clock.ReadProcessClock()
+	s.recentDelay, s.sampledAt = (s.estimateQueueing(now)+sample-s.minLatency)/2, now
+}
+
+// estimateQueueing halves every second without a sample, so that a controller
+// that was avoided for its load is tried again.
+func (s *session) estimateQueueing(now clock.Instant) time.Duration {
+	return s.recentDelay >> max(now.Sub(s.sampledAt)/time.Second, 0)
 }
 
 func (s *session) hedgeDelay() time.Duration {
