@@ -2,14 +2,13 @@ package sdk
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
@@ -104,7 +103,8 @@ func (i *ingress) useConnection(ctx context.Context, operation func(through *con
 			return err
 		}
 		err = operation(through)
-		if forbidden = append(forbidden, through.routerName); !isRouterDenial(err) || len(forbidden) >= maxForbiddenRouters {
+		forbidden = append(forbidden, through.routerName)
+		if !apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) || len(forbidden) >= maxForbiddenRouters {
 			return err
 		}
 		next, connectErr := i.connectToBest(ctx, forbidden...)
@@ -112,12 +112,6 @@ func (i *ingress) useConnection(ctx context.Context, operation func(through *con
 			return err
 		}
 	}
-}
-
-// isRouterDenial recognizes a denial by the policy action that its message names.
-func isRouterDenial(err error) bool {
-	coded, ok := errors.AsType[*apierror.Error](err)
-	return ok && coded.Code == apierror.PermissionDenied && strings.HasPrefix(coded.Message, "no use_router policy")
 }
 
 func (i *ingress) adopt(next *connection) error {

@@ -107,8 +107,10 @@ func (s *State) checkCertificateExpiry(name string, expiry time.Time) error {
 
 func (s *State) authorizeRouterUse(identity *store.Identity, routerID ids.Router) error {
 	if !s.Snapshot.CanUseRouter(identity.ID, routerID) {
-		return s.NewError(apierror.PermissionDenied, "no use_router policy allows identity %q to use router %q",
+		err := apierror.New(apierror.PermissionDenied, "no use_router policy allows identity %q to use router %q",
 			identity.Name, s.Snapshot.Router(routerID).GetName())
+		err.Index, err.Reason = s.Snapshot.Index(), apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
+		return err
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -115,8 +116,8 @@ func (c *connection) acceptHello(transport *tls.Conn) (err error) {
 		return apierror.New(apierror.InvalidArgument, "the first message must be a Hello of at most %d bytes", maxUnverifiedSize)
 	}
 	hello := message.GetHello()
-	if len(hello.Address) > maxAddressLength {
-		return apierror.New(apierror.InvalidArgument, "the address is too long: length=%d limit=%d", len(hello.Address), maxAddressLength)
+	if len(hello.Address) > maxAddressLength || !utf8.ValidString(hello.Address) {
+		return apierror.New(apierror.InvalidArgument, "the address is too long or not UTF-8: length=%d limit=%d", len(hello.Address), maxAddressLength)
 	}
 	state := g.authority.ReadState()
 	if _, err = state.AuthenticateRouter(c.peer); err != nil && state.Status.Ready {

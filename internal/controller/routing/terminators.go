@@ -2,6 +2,7 @@ package routing
 
 import (
 	"sync/atomic"
+	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
@@ -60,6 +61,8 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 			network.removeTerminator(router, key)
 			switch {
 			case !presence.Online:
+			case !utf8.ValidString(key.instance):
+				err = apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%.64q is not UTF-8", key.instance)
 			case len(key.instance) > maxInstanceLength || len(router.terminators) >= maxTerminatorCount:
 				err = apierror.New(apierror.InvalidArgument, "terminator ignored: instance_length=%d limit=%d terminator_count=%d limit=%d",
 					len(key.instance), maxInstanceLength, len(router.terminators), maxTerminatorCount)
