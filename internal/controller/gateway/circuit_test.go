@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -259,4 +260,26 @@ func TestRecordsEndWithTheirIngress(t *testing.T) {
 		f.gateway.dropExpiredIngresses(clock.ReadProcessClock().Add(recordRetention))
 		return f.gateway.Stats().Circuits == 0
 	})
+}
+
+// blockingTask holds a lane until it is closed.
+type blockingTask chan struct{}
+
+func (b blockingTask) Run()         { <-b }
+func (b blockingTask) Refuse(error) {}
+
+func TestDialOvertakesRepairsThatKeepTheirOrder(t *testing.T) {
+	f := newFixture(t)
+	ingress, _ := f.connectNetwork()
+	delegated := newRecord(must(ingress.sendDial(ingress.newDialRequest(deviceID, "wms"))), 2)
+	connections, blocker := f.gateway.listConnections(), make(blockingTask)
+	conn := connections[slices.IndexFunc(connections, func(c *connection) bool { return c.id == ingressID })]
+	f.gateway.scheduler.Submit(&conn.repairLane, schedule.Request{Task: blocker, Class: schedule.Reroute, Required: true})
+	ingress.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Delegate{Delegate: &wirev1.DelegateRequest{Circuits: []*wirev1.CircuitRecord{delegated}}}})
+	ingress.sendRelease(delegated.Sequence, 2)
+	ticket := must(ingress.sendDial(ingress.newDialRequest(deviceID, "wms")))
+	close(blocker)
+	if ingress.readDigest() != wire.HashCircuit(ticket.Sequence, 1) {
+		t.Error("expected only the circuit of the later dial")
+	}
 }

@@ -54,7 +54,7 @@ type connection struct {
 	ingress  *ingress
 	reporter *routing.Reporter
 
-	circuitLane, loginLane, lookupLane, backgroundLane schedule.Lane
+	dialLane, repairLane, loginLane, lookupLane, backgroundLane schedule.Lane
 
 	// silentTickCount belongs to the status loop.
 	silentTickCount int
@@ -67,9 +67,10 @@ type connection struct {
 // ServeConn serves a connection that negotiated wire.ProtocolControl, until it ends.
 func (g *Gateway) ServeConn(transport *tls.Conn) {
 	conn := &connection{
-		gateway:     g,
-		wire:        wire.NewConn(transport, wire.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
-		circuitLane: schedule.Lane{Ordered: true},
+		gateway:    g,
+		wire:       wire.NewConn(transport, wire.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
+		dialLane:   schedule.Lane{Ordered: true},
+		repairLane: schedule.Lane{Ordered: true},
 	}
 	err := conn.acceptHello(transport)
 	if err == nil {

@@ -20,22 +20,37 @@ type request struct {
 	message wirev1.RouterMessage
 }
 
-// submit queues r. Messages that change circuit records share one ordered
-// lane. Of those only dials are shed, because the others repair or free circuits.
+// repair is a request that changes or reads circuit records, other than a dial.
+// It passes through the dial lane to the repair lane. So it follows every earlier
+// dial and repair, while a later dial, which commutes with it, does not wait for it.
+type repair struct {
+	*request
+	class schedule.Class
+	size  int
+}
+
+// Run implements schedule.Task.
+func (r *repair) Run() {
+	r.conn.gateway.scheduler.Submit(&r.conn.repairLane, schedule.Request{
+		Task: r.request, Class: r.class, Required: true, Cheap: r.operation == operationRelease, Size: r.size, ArrivedAt: r.arrivedAt,
+	})
+}
+
+// submit queues r. A repair is never shed, so a full lane blocks the reader instead.
 func (r *request) submit(size int) {
-	c := r.conn
-	lane, class, required := &c.circuitLane, schedule.Dial, false
+	c, scheduler := r.conn, r.conn.gateway.scheduler
+	lane, class, isRepair := &c.dialLane, schedule.Dial, false
 	switch body := r.message.Body.(type) {
 	case *wirev1.RouterMessage_Dial:
 		r.operation, r.device, r.service = operationDial, body.Dial.Device, body.Dial.Service
 	case *wirev1.RouterMessage_Release:
-		r.operation, required = operationRelease, true
+		r.operation, isRepair = operationRelease, true
 	case *wirev1.RouterMessage_Digest:
-		r.operation, required = operationDigest, true
+		r.operation, isRepair = operationDigest, true
 	case *wirev1.RouterMessage_Reroute:
-		r.operation, class, required = operationReroute, schedule.Reroute, true
+		r.operation, class, isRepair = operationReroute, schedule.Reroute, true
 	case *wirev1.RouterMessage_Delegate:
-		r.operation, class, required = operationDelegate, schedule.Background, true
+		r.operation, class, isRepair = operationDelegate, schedule.Background, true
 	case *wirev1.RouterMessage_Login:
 		r.operation, r.device, lane, class = operationLogin, body.Login.Device, &c.loginLane, schedule.Login
 	case *wirev1.RouterMessage_Lookup:
@@ -50,8 +65,14 @@ func (r *request) submit(size int) {
 		r.sendError(apierror.New(apierror.InvalidArgument, "the message type is unknown or out of order"))
 		return
 	}
-	c.gateway.scheduler.Submit(lane, schedule.Request{
-		Task: r, Class: class, Required: required, Cheap: (class == schedule.Dial || class == schedule.Lookup) && r.operation != operationDigest,
+	var task schedule.Task = r
+	if isRepair {
+		scheduler.WaitForRoom(&c.dialLane)
+		scheduler.WaitForRoom(&c.repairLane)
+		task, class = &repair{r, class, size}, schedule.Dial
+	}
+	scheduler.Submit(lane, schedule.Request{
+		Task: task, Class: class, Required: isRepair, Cheap: class == schedule.Dial || class == schedule.Lookup,
 		Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
 	})
 }

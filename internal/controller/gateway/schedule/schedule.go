@@ -40,6 +40,9 @@ var classes = [classCount]struct{ weight, turnLength int }{
 	Background: {1, 1},
 }
 
+// isBulk reports whether the class arrives in bursts that could occupy every processor.
+func (c Class) isBulk() bool { return c == Reroute || c == Background }
+
 const (
 	maxTurnLength = 32
 
@@ -73,9 +76,9 @@ type Task interface {
 type Request struct {
 	Task  Task
 	Class Class
-	// Required tasks are never shed. A full lane blocks their submitter instead.
+	// Required tasks are never shed. Their source must call WaitForRoom instead.
 	Required bool
-	// Cheap tasks may run inside Submit. Their lane must have a single submitter.
+	// Cheap tasks may run inside Submit. Submissions to their lane must not overlap.
 	Cheap    bool
 	Identity uint32
 	// Size is the memory that the task holds, in bytes.
@@ -129,12 +132,15 @@ type Scheduler struct {
 	laneDrained   sync.Cond
 	classes       [classCount]classState
 	virtualTime   time.Duration
+	// idleBulkCount is how many more workers may run bulk classes.
+	idleBulkCount int
 	closed        bool
 }
 
 // New starts workerCount workers.
 func New(workerCount int) *Scheduler {
 	s := newScheduler(clock.ReadProcessClock)
+	s.idleBulkCount = max(1, workerCount/2)
 	s.startPollProbe()
 	for range workerCount {
 		s.workers.Go(s.runWorker)
@@ -143,7 +149,7 @@ func New(workerCount int) *Scheduler {
 }
 
 func newScheduler(readClock func() clock.Instant) *Scheduler {
-	s := &Scheduler{readClock: readClock, done: make(chan struct{})}
+	s := &Scheduler{readClock: readClock, idleBulkCount: 1, done: make(chan struct{})}
 	s.laneScheduled.L, s.laneDrained.L = &s.mutex, &s.mutex
 	return s
 }
@@ -189,15 +195,23 @@ func NewOverloadError(reason string) error {
 
 func (l *Lane) isFull() bool { return l.requests.length >= maxLaneLength || l.size >= maxLaneSize }
 
+// WaitForRoom blocks while lane is full. A task must not call it.
+func (s *Scheduler) WaitForRoom(lane *Lane) {
+	if lane.unfinishedCount.Load() == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for lane.isFull() && !s.closed {
+		s.laneDrained.Wait()
+	}
+}
+
 func (s *Scheduler) enqueue(lane *Lane, request Request) (refusalReason string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	class := &s.classes[request.Class]
-	if request.Required {
-		for lane.isFull() && !s.closed {
-			s.laneDrained.Wait()
-		}
-	} else {
+	if !request.Required {
 		identityLimit := maxIdentityLength
 		if class.isCongested(request.ArrivedAt) {
 			identityLimit = congestedTurnCount * classes[request.Class].turnLength
@@ -276,6 +290,9 @@ func (s *Scheduler) finishTurn(finished *turn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.classes[finished.class].virtualTime += now.Sub(finished.startedAt) / time.Duration(classes[finished.class].weight)
+	if finished.class.isBulk() {
+		s.idleBulkCount++
+	}
 	if finished.lane.Ordered {
 		s.scheduleLane(finished.lane)
 	}
@@ -303,6 +320,9 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 		s.laneDrained.Broadcast()
 	}
 	*next = turn{lane: lane, class: lane.requests.peek().Class, startedAt: now, accepted: next.accepted[:0], expired: next.expired[:0]}
+	if next.class.isBulk() {
+		s.idleBulkCount--
+	}
 	for lane.requests.length > 0 && lane.requests.peek().Class == next.class && len(next.accepted) < classes[next.class].turnLength {
 		request := lane.requests.pop()
 		lane.size -= request.Size
@@ -326,6 +346,9 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 func (s *Scheduler) selectClass() *classState {
 	var selected *classState
 	for i := range s.classes {
+		if Class(i).isBulk() && s.idleBulkCount == 0 {
+			continue
+		}
 		if class := &s.classes[i]; class.lanes.length > 0 && (selected == nil || class.virtualTime < selected.virtualTime) {
 			selected = class
 		}

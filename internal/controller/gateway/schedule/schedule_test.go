@@ -142,6 +142,7 @@ func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
 	const taskCount = 5 * maxLaneLength
 	next, done := 0, make(chan struct{})
 	for i := range taskCount {
+		scheduler.WaitForRoom(lane)
 		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(classCount)), Required: true, Cheap: i%5 > 0, Task: testTask{run: func() {
 			if next != i {
 				t.Errorf("task %d ran at position %d", i, next)
@@ -172,5 +173,21 @@ func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 	}
 	if count := countInline(); count != 0 {
 		t.Errorf("after a long poll delay, inline count = %d, expected 0", count)
+	}
+}
+
+func TestBulkWorkLeavesWorkersFree(t *testing.T) {
+	scheduler, release, done := New(2), make(chan struct{}), make(chan struct{})
+	defer scheduler.Close()
+	defer close(release)
+	started := make(chan struct{}, 2)
+	for _, class := range []Class{Reroute, Background} {
+		scheduler.Submit(&Lane{}, Request{Class: class, Required: true, Task: testTask{run: func() { started <- struct{}{}; <-release }}})
+	}
+	<-started
+	scheduler.Submit(&Lane{}, Request{Class: Login, Required: true, Task: testTask{run: func() { close(done) }}})
+	<-done
+	if len(started) != 0 {
+		t.Error("both workers ran bulk tasks")
 	}
 }
