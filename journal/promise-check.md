@@ -7,7 +7,7 @@ the manual, and uses only the binary, the SDK and the API. `docs/guarantees.md` 
 
 - Each write creates a unique identity and sets two services to its ID. The identities show at the end which writes exist. The reported
   indexes give the log's order, so every read has exactly one correct value, and no linearizability search is needed.
-- Twelve kinds of fault episode are drawn from a seed. The hardest commits writes on three controllers, kills them, and starts one with an
+- Thirteen kinds of fault episode are drawn from a seed. The hardest commits writes on three controllers, kills them, and starts one with an
   old disk beside the two that lack those writes.
 - There are 20 checks. Each fails on at least one doctored history, and reports `not_run` on an empty one.
 - Two defects planted in a copy of the product were both caught. A doubled login limit failed P4 (seed 3). Ignoring disk witnesses failed P1
