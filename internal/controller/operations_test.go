@@ -78,6 +78,26 @@ func listFailedSteps(explanation *apiv1.ExplainResponse) (names []string) {
 	return names
 }
 
+func TestExplainCountsOfflineTerminators(t *testing.T) {
+	c, ctx := startCluster(t, 1), t.Context()
+	c.startNetwork()
+	c.enroll(&apiv1.Identity{Name: "scanner"})
+	listener := must(c.openSDK(c.enroll(&apiv1.Identity{Name: "host"})).Listen(ctx, "echo"))
+	waitUntil(t, "the terminator is committed", func() bool {
+		terminator := findTerminator(t, c.admin)
+		return terminator.GetOnline() && !terminator.Provisional
+	})
+	if err := listener.Close(); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "the terminator is offline", func() bool { return !findTerminator(t, c.admin).GetOnline() })
+	const expected = "0 of 1 terminators are online"
+	steps := must(c.admin.Explain(ctx, "scanner", "echo")).Steps
+	if !slices.ContainsFunc(steps, func(step *apiv1.ExplainStep) bool { return step.Detail == expected && !step.Passed }) {
+		t.Errorf("steps = %v, expected a failed step with %q", steps, expected)
+	}
+}
+
 func TestRuntimeStateWithoutQuorum(t *testing.T) {
 	c, ctx := startCluster(t, 3), t.Context()
 	c.startNetwork()

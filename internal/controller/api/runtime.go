@@ -75,7 +75,7 @@ func (s *Server) listTerminators(snapshot *store.Snapshot) []*apiv1.TerminatorSt
 		settings := snapshot.HostSettings(k.service, k.host)
 		byKey[k] = &apiv1.TerminatorStatus{
 			Name: store.TerminatorRecordName(k.service, k.host, k.router, k.instance), Instance: k.instance,
-			Service: nameService(snapshot, k.service), Host: nameIdentity(snapshot, k.host), Router: nameRouter(snapshot, k.router),
+			Service: formatServiceName(snapshot, k.service), Host: formatIdentityName(snapshot, k.host), Router: formatRouterName(snapshot, k.router),
 			Cost: settings.GetCost(), Precedence: settings.GetPrecedence(), Disabled: settings.GetDisabled(),
 		}
 		terminators = append(terminators, byKey[k])
@@ -109,7 +109,7 @@ func (s *Server) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 	}
 	response := &apiv1.ListLinksResponse{Index: snapshot.Index()}
 	for _, link := range s.Gateway.ListLinks() {
-		first, second := nameRouter(snapshot, link.From), nameRouter(snapshot, link.To)
+		first, second := formatRouterName(snapshot, link.From), formatRouterName(snapshot, link.To)
 		from, to := min(first, second), max(first, second)
 		response.Links = append(response.Links, &apiv1.LinkStatus{
 			Name: from + "/" + to, From: from, To: to, Up: link.Up, RoundTripUs: uint32(link.RoundTrip.Microseconds()),
@@ -142,8 +142,8 @@ func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 			break
 		}
 		response.Circuits = append(response.Circuits, &apiv1.CircuitStatus{
-			Id: id, Service: nameService(snapshot, circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
-			Path: nameRouters(snapshot, circuit.Path), Identity: nameIdentity(snapshot, circuit.Identity), Host: nameIdentity(snapshot, circuit.Host),
+			Id: id, Service: formatServiceName(snapshot, circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
+			Path: formatRouterNames(snapshot, circuit.Path), Identity: formatIdentityName(snapshot, circuit.Identity), Host: formatIdentityName(snapshot, circuit.Host),
 		})
 	}
 	return response, nil
