@@ -44,7 +44,7 @@ Not checkable in a library: a torn append is assumed not to damage the synced by
 | Possession of the key is still checked | The same | Holds, but after `VerifyConnection`. Our callback has no side effect on access. |
 | The result of `GetConfigForClient` governs the handshake, session tickets included | `handshake_server.go`, `handshake_server_tls13.go` | Holds |
 | An empty ALPN result can mean HTTP/1.1 | `negotiateALPN` | Holds. A router refuses it. |
-| `CheckSignatureFrom` refuses a parent that is not a CA, and checks neither time nor path length | `x509.go` | Holds. `leadsToRoot` checks the path length. |
+| `CheckSignatureFrom` refuses a parent that is not a CA, and checks neither time nor path length | `x509.go` | Holds. `chainsToRoot` checks the path length. |
 | A parsed `MaxPathLenZero` means a limit of 0 | `parser.go` | Holds |
 | A pending handshake holds bounded memory | `common.go` | A certificate message can be 256 KiB, so 4,096 handshakes can hold 1 GiB for 5 s. |
 | `Server.Serve` calls `Accept` and `ConnContext` alternately in one goroutine | `server.go` `Serve` | Holds, but is undocumented. `handoffListener` authenticates by it, so check it at each upgrade. |

@@ -44,7 +44,7 @@ func (c *channel) SendSegment(header, payload []byte) {
 func (c *channel) ReportStall() {
 	event := &wirev1.ChannelEvent{Channel: c.number()}
 	_ = c.connection.frames.SendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Stalled{Stalled: event}})
-	c.connection.suspect()
+	c.connection.checkRouterNow()
 }
 
 func (c *channel) Close(cause error) {

@@ -140,7 +140,7 @@ func (c *connection) handleFailure(cause error) {
 	if wasUsed && c.client.lifetime.Err() == nil {
 		c.client.options.logger.Warn("router connection lost", "router", c.routerName, "error", cause)
 	}
-	c.client.pool.forget(c)
+	c.client.pool.removeConnection(c)
 	c.client.ingress.handleLoss(c)
 	c.retire()
 	for _, reply := range requests {
@@ -226,7 +226,7 @@ func (c *connection) request(ctx context.Context, message *wirev1.DeviceMessage,
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-timer.C:
-			c.suspect()
+			c.checkRouterNow()
 			timer.Reset(suspectDelay)
 		}
 	}

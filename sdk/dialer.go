@@ -278,7 +278,7 @@ func (d *dialer) waitForAnswer(ctx context.Context, channel *channel, search *ci
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-timer.C:
-			channel.connection.suspect()
+			channel.connection.checkRouterNow()
 			if isTimingAnswer {
 				search.answerTimeout = min(2*search.answerTimeout, maxAnswerTimeout)
 				return errUnanswered

@@ -34,7 +34,7 @@ type liveness struct {
 	hosting bool
 }
 
-func (l *liveness) keepalive() time.Duration {
+func (l *liveness) selectKeepaliveInterval() time.Duration {
 	if l.hosting {
 		return hostKeepalive
 	}
@@ -42,7 +42,7 @@ func (l *liveness) keepalive() time.Duration {
 }
 
 func (c *connection) newPing() *wirev1.DeviceMessage {
-	ping := &wirev1.Ping{KeepaliveMs: uint32(c.liveness.keepalive().Milliseconds())}
+	ping := &wirev1.Ping{KeepaliveMs: uint32(c.liveness.selectKeepaliveInterval().Milliseconds())}
 	return &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Ping{Ping: ping}}
 }
 
@@ -67,12 +67,12 @@ func (c *connection) sendPing(isUrgent bool) {
 	if isUrgent {
 		state.timer.Reset(state.probeTimeout)
 	} else {
-		state.timer.Reset(drawDuration(state.keepalive(), 0.9, 1))
+		state.timer.Reset(drawDuration(state.selectKeepaliveInterval(), 0.9, 1))
 	}
 }
 
-// suspect checks the router at once, because something is overdue.
-func (c *connection) suspect() {
+// checkRouterNow checks the router at once, because something is overdue.
+func (c *connection) checkRouterNow() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state := &c.liveness

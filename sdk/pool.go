@@ -112,7 +112,7 @@ func (p *pool) detach(old *connection) {
 	}
 }
 
-func (p *pool) forget(old *connection) {
+func (p *pool) removeConnection(old *connection) {
 	p.detach(old)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -244,7 +244,7 @@ func parseScalar(field protoreflect.FieldDescriptor, node *yaml.Node) (value pro
 		var names []string
 		for index := range field.Enum().Values().Len() {
 			candidate := field.Enum().Values().Get(index)
-			if name := spellEnum(candidate); name != "unspecified" {
+			if name := formatEnum(candidate); name != "unspecified" {
 				if strings.EqualFold(name, node.Value) {
 					value = protoreflect.ValueOfEnum(candidate.Number())
 				}

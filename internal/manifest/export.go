@@ -93,7 +93,7 @@ func encodeValue(field protoreflect.FieldDescriptor, value protoreflect.Value) *
 		return encodeString(base64.StdEncoding.EncodeToString(value.Bytes()))
 	case protoreflect.EnumKind:
 		if known := field.Enum().Values().ByNumber(value.Enum()); known != nil {
-			return encodeString(spellEnum(known))
+			return encodeString(formatEnum(known))
 		}
 	}
 	return &yaml.Node{Kind: yaml.ScalarNode, Value: value.String()}

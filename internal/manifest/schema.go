@@ -38,8 +38,8 @@ var documentFields = map[protoreflect.Name][]string{
 	"ClaimMapping":    {"claim", "value", "attributes"},
 }
 
-// spellEnum returns a value as documents spell it: ACTION_USE_ROUTER is use_router.
-func spellEnum(value protoreflect.EnumValueDescriptor) string {
+// formatEnum returns a value as documents write it: ACTION_USE_ROUTER is use_router.
+func formatEnum(value protoreflect.EnumValueDescriptor) string {
 	_, name, _ := strings.Cut(string(value.Name()), "_")
 	return strings.ToLower(name)
 }

@@ -44,7 +44,7 @@ func verifyIssuer(issuers []*x509.Certificate, roots [][]byte) error {
 		}
 	}
 	for _, root := range roots {
-		if leadsToRoot(issuers, root) {
+		if chainsToRoot(issuers, root) {
 			verifiedIssuers.Store(digestIssuer(issuers[0], root), struct{}{})
 			return nil
 		}
@@ -60,7 +60,7 @@ func digestIssuer(issuer *x509.Certificate, root []byte) issuerDigest {
 	return issuerDigest(hash.Sum(nil))
 }
 
-func leadsToRoot(issuers []*x509.Certificate, rootDER []byte) bool {
+func chainsToRoot(issuers []*x509.Certificate, rootDER []byte) bool {
 	root, err := x509.ParseCertificate(rootDER)
 	if err != nil {
 		return false
@@ -91,7 +91,7 @@ func isCrossSigned(rootDER []byte, chain []*x509.Certificate, trusted [][]byte) 
 	}
 	return slices.ContainsFunc(chain, func(cross *x509.Certificate) bool {
 		return cross.IsCA && !cross.MaxPathLenZero && slices.Equal(cross.RawSubjectPublicKeyInfo, root.RawSubjectPublicKeyInfo) &&
-			slices.ContainsFunc(trusted, func(signer []byte) bool { return leadsToRoot([]*x509.Certificate{cross}, signer) })
+			slices.ContainsFunc(trusted, func(signer []byte) bool { return chainsToRoot([]*x509.Certificate{cross}, signer) })
 	})
 }
 

@@ -76,7 +76,7 @@ func (a *Acceptor) findOrCreate(peer Peer, open *segment) (conn *Conn, isNew boo
 	if conn := a.streams[key]; conn != nil {
 		return conn, false, nil
 	}
-	switch past := a.history.lookUp(key); {
+	switch past := a.history.findOutcome(key); {
 	case past == outcomeRejected:
 		return nil, false, apierror.New(apierror.Rejected, "the host rejected this stream before")
 	case past == outcomeAccepted || open.has(flagEstablished):

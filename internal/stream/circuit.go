@@ -217,7 +217,7 @@ func (c *Conn) flush() {
 			c.reportStall()
 		}
 	}
-	c.armTimer(now, c.machine.deadline())
+	c.armTimer(now, c.machine.computeDeadline())
 }
 
 func (c *Conn) awaitCircuit(now clock.Instant) {

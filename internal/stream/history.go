@@ -47,7 +47,7 @@ type history struct {
 	watermarkRotation clock.Instant
 }
 
-func (h *history) lookUp(key streamKey) outcome {
+func (h *history) findOutcome(key streamKey) outcome {
 	for _, tombstones := range h.tombstones {
 		if past := tombstones[key]; past != outcomeNone {
 			return past

@@ -48,7 +48,7 @@ func (m *machine) buildOpen(now clock.Instant) segment {
 	outgoing, _ := scratch.takeSegment(now, maxOpenPayloadSize)
 	m.sender.highest = scratch.highest
 	outgoing.flags = outgoing.flags&^flagAckNow | flagOpen
-	outgoing.ack, outgoing.window = m.receiver.nextOffset(), uint32(m.receiver.window())
+	outgoing.ack, outgoing.window = m.receiver.nextOffset(), uint32(m.receiver.computeWindow())
 	m.receiver.limit = m.receiver.received + uint64(outgoing.window)
 	return outgoing
 }
@@ -69,8 +69,8 @@ func (m *machine) hasOutput(now clock.Instant) bool {
 // countProgress grows whenever data arrives or is acknowledged.
 func (m *machine) countProgress() uint64 { return m.sender.acked + m.receiver.nextOffset() }
 
-// deadline returns when poll next has work, or 0.
-func (m *machine) deadline() clock.Instant {
+// computeDeadline returns when poll next has work, or 0.
+func (m *machine) computeDeadline() clock.Instant {
 	return selectEarlier(m.sender.probeDeadline, m.receiver.ackDeadline)
 }
 

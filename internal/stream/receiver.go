@@ -79,10 +79,10 @@ func (r *receiver) discardAll() {
 	r.buffer.discard(r.buffer.size())
 }
 
-func (r *receiver) window() int { return windowSize - r.buffer.size() }
+func (r *receiver) computeWindow() int { return windowSize - r.buffer.size() }
 
 func (r *receiver) needsAck(now clock.Instant) bool {
-	windowGrowth := r.received + uint64(r.window()) - r.limit
+	windowGrowth := r.received + uint64(r.computeWindow()) - r.limit
 	return r.ackDue || hasExpired(r.ackDeadline, now) || (windowGrowth >= windowSize/4 && !r.finReceived)
 }
 
@@ -91,7 +91,7 @@ func (r *receiver) addAck(outgoing *segment) {
 	outgoing.flags |= r.replyFlags
 	outgoing.gapRound = r.gapRound
 	outgoing.ack = r.nextOffset()
-	outgoing.window = uint32(r.window())
-	r.limit = r.received + uint64(r.window())
+	outgoing.window = uint32(r.computeWindow())
+	r.limit = r.received + uint64(r.computeWindow())
 	r.ackDue, r.ackDeadline, r.replyFlags = false, 0, 0
 }

@@ -68,12 +68,12 @@ func (s *sender) endOffset() uint64 {
 	return s.written
 }
 
-func (s *sender) space() int {
+func (s *sender) countFreeBytes() int {
 	return max(0, min(int(s.congestionWindow)+sendBacklog, windowSize)-s.buffer.size())
 }
 
 func (s *sender) write(data []byte) int {
-	count := min(len(data), s.space())
+	count := min(len(data), s.countFreeBytes())
 	s.buffer.push(data[:count])
 	s.written += uint64(count)
 	return count

@@ -62,11 +62,11 @@ func (r *Registry) NewHandler() http.Handler {
 // ObserveRequest counts one API request.
 func (r *Registry) ObserveRequest(procedure string, err error, duration time.Duration) {
 	name := path.Base(procedure)
-	r.apiRequests.WithLabelValues(name, nameCode(apierror.CodeOf(err))).Inc()
+	r.apiRequests.WithLabelValues(name, formatCode(apierror.CodeOf(err))).Inc()
 	r.apiDurations.WithLabelValues(name).Observe(duration.Seconds())
 }
 
-func nameCode(code apierror.Code) string {
+func formatCode(code apierror.Code) string {
 	if code == 0 {
 		return "OK"
 	}
@@ -137,7 +137,7 @@ func (e emitter) emitGateway(stats gateway.Stats) {
 	for _, operation := range stats.Operations {
 		for code, count := range operation.Outcomes {
 			e.emit("requests_total", "Logins, lookups, dials and other requests by outcome.", float64(count),
-				prometheus.Labels{"operation": operation.Name, "code": nameCode(code)})
+				prometheus.Labels{"operation": operation.Name, "code": formatCode(code)})
 		}
 		buckets, total := map[float64]uint64{}, uint64(0)
 		for index, count := range operation.Buckets {

@@ -26,7 +26,7 @@ func (s *Snapshot) CanUseRouter(identity ids.Identity, router ids.Router) bool {
 
 func (s *Snapshot) allows(action apiv1.Action, identityID, targetID uint32) bool {
 	identity, isActive := s.identities.findEntity(identityID)
-	target := s.findEntity(targetKind(action), targetID)
+	target := s.findEntity(getTargetKind(action), targetID)
 	return isActive && target.ID != 0 && s.rules.Allows(action, identity, target)
 }
 
@@ -39,7 +39,7 @@ func (s *Snapshot) View(identity ids.Identity) *policy.View {
 	return s.views.View(&s.rules, s, entity)
 }
 
-func targetKind(action apiv1.Action) apiv1.Kind {
+func getTargetKind(action apiv1.Action) apiv1.Kind {
 	if action == apiv1.Action_ACTION_USE_ROUTER {
 		return apiv1.Kind_KIND_ROUTER
 	}
@@ -54,7 +54,7 @@ type grant interface {
 	GetRouters() *apiv1.Selector
 }
 
-func targetSelector(value grant) *apiv1.Selector {
+func getTargetSelector(value grant) *apiv1.Selector {
 	if value.GetAction() == apiv1.Action_ACTION_USE_ROUTER {
 		return value.GetRouters()
 	}
@@ -115,7 +115,7 @@ func (s *Snapshot) compileSelector(kind apiv1.Kind, selector *apiv1.Selector) (p
 func (s *Snapshot) compileRule(id uint32, value grant) (rule *policy.Rule, err error) {
 	rule = &policy.Rule{ID: id, Action: value.GetAction()}
 	if rule.Identities, err = s.compileSelector(apiv1.Kind_KIND_IDENTITY, value.GetIdentities()); err == nil {
-		rule.Targets, err = s.compileSelector(targetKind(rule.Action), targetSelector(value))
+		rule.Targets, err = s.compileSelector(getTargetKind(rule.Action), getTargetSelector(value))
 	}
 	return rule, err
 }

@@ -34,7 +34,7 @@ func (s *Snapshot) checkAssertion(assertion *apiv1.Assertion, stepCount *int) er
 	if err != nil {
 		return err
 	}
-	kind := targetKind(rule.Action)
+	kind := getTargetKind(rule.Action)
 	identityIDs, targetIDs := s.selectIDs(apiv1.Kind_KIND_IDENTITY, &rule.Identities), s.selectIDs(kind, &rule.Targets)
 	if len(identityIDs) == 0 || len(targetIDs) == 0 {
 		return newInvalid("checks nothing: identity_count=%d %s_count=%d", len(identityIDs), KindName(kind), len(targetIDs))
@@ -72,7 +72,7 @@ func (s *Snapshot) countSelectionSteps(kind apiv1.Kind, selector *policy.Selecto
 }
 
 func (s *Snapshot) describeViolation(action apiv1.Action, identity, target policy.Entity) error {
-	kind := targetKind(action)
+	kind := getTargetKind(action)
 	pair := fmt.Sprintf("%s on %s %q to identity %q", ActionName(action), KindName(kind), s.findTable(kind).findName(target.ID), s.identities.findName(identity.ID))
 	if grants := s.rules.FindGrants(action, identity, target); len(grants) > 0 {
 		return newInvalid("expected deny, but policy %q grants %s", s.policies.findName(grants[0]), pair)

@@ -170,7 +170,7 @@ func (e *edit) dropDeletedNames(kind apiv1.Kind, names []string) []string {
 func (e *edit) removeDeletedSelectorNames() error {
 	affected := map[uint32]bool{}
 	for _, action := range []apiv1.Action{apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND, apiv1.Action_ACTION_USE_ROUTER} {
-		for side, kind := range [...]apiv1.Kind{policy.IdentitySide: apiv1.Kind_KIND_IDENTITY, policy.TargetSide: targetKind(action)} {
+		for side, kind := range [...]apiv1.Kind{policy.IdentitySide: apiv1.Kind_KIND_IDENTITY, policy.TargetSide: getTargetKind(action)} {
 			for id := range e.deleted[kind] {
 				for _, policyID := range e.rules.FindRulesNaming(action, policy.Side(side), id) {
 					affected[policyID] = true
@@ -180,9 +180,9 @@ func (e *edit) removeDeletedSelectorNames() error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(affected)) {
 		value := e.policies.rows.Get(id).CloneVT()
-		targets := targetSelector(value)
+		targets := getTargetSelector(value)
 		value.Identities.Names = e.dropDeletedNames(apiv1.Kind_KIND_IDENTITY, value.Identities.Names)
-		targets.Names = e.dropDeletedNames(targetKind(value.Action), targets.Names)
+		targets.Names = e.dropDeletedNames(getTargetKind(value.Action), targets.Names)
 		if countSelectorFields(value.Identities) == 0 || countSelectorFields(targets) == 0 {
 			e.removeObject(apiv1.Kind_KIND_POLICY, id)
 		} else if err := e.write(apiv1.Kind_KIND_POLICY, value); err != nil {

@@ -88,10 +88,10 @@ func checkAgainstModel(t *testing.T, snapshot *Snapshot) map[permission]bool {
 		isBlocked := identity.(*apiv1.Identity).GetBlocked()
 		expectedView := &wirev1.ServiceView{}
 		for _, action := range []apiv1.Action{dial, bind, useRouter} {
-			for _, target := range targets[targetKind(action)] {
+			for _, target := range targets[getTargetKind(action)] {
 				expected := !isBlocked && slices.ContainsFunc(policies, func(object *apiv1.Object) bool {
 					value := object.GetPolicy()
-					return value.Action == action && matchesNaively(value.Identities, identity) && matchesNaively(targetSelector(value), target)
+					return value.Action == action && matchesNaively(value.Identities, identity) && matchesNaively(getTargetSelector(value), target)
 				})
 				if snapshot.allows(action, identity.GetId(), target.GetId()) != expected {
 					t.Fatalf("index=%d: %v of %v on %v: expected %t under %v", snapshot.Index(), action, identity, target, expected, policies)

@@ -76,7 +76,7 @@ func (e *edit) putObject(object *apiv1.Object) error {
 		body.Id = id
 		// Report a dangling name while the selectors still have their sources.
 		_, err = e.compileRule(id, body)
-		for _, selector := range []*apiv1.Selector{body.Identities, targetSelector(body)} {
+		for _, selector := range []*apiv1.Selector{body.Identities, getTargetSelector(body)} {
 			selector.Source = ""
 			selector.Names, selector.AnyOf, selector.AllOf = sortUnique(selector.Names), sortUnique(selector.AnyOf), sortUnique(selector.AllOf)
 		}

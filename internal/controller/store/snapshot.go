@@ -121,11 +121,6 @@ func (s *Snapshot) Controller(id ids.Controller) *apiv1.Controller {
 	return s.controllers.rows.Get(uint32(id))
 }
 
-// ControllerByName looks up a controller by name.
-func (s *Snapshot) ControllerByName(name string) *apiv1.Controller {
-	return s.controllers.findByName(name)
-}
-
 // Controllers yields every controller.
 func (s *Snapshot) Controllers() iter.Seq[*apiv1.Controller] { return s.controllers.inNameOrder() }
 
@@ -161,11 +156,6 @@ func (s *Snapshot) HostSettings(service ids.Service, host ids.Identity) *apiv1.H
 		return nil
 	}
 	return s.hostSettings.findByName(hostSettingsName(s.Service(service).GetName(), s.identities.findName(uint32(host))))
-}
-
-// AllHostSettings yields the settings of every (service, host) pair that has any.
-func (s *Snapshot) AllHostSettings() iter.Seq[*apiv1.HostSettings] {
-	return s.hostSettings.inNameOrder()
 }
 
 // Settings returns the cluster's settings.

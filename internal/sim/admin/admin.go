@@ -73,10 +73,10 @@ func (a *Admin) SetUp(ctx context.Context) error {
 			return err
 		}
 	}
-	return a.child.Retry(ctx, "move the leader", func(ctx context.Context) error { return a.placeLeader(ctx, api) })
+	return a.child.Retry(ctx, "move the leader", func(ctx context.Context) error { return a.transferLeader(ctx, api) })
 }
 
-func (a *Admin) placeLeader(ctx context.Context, api *client.Client) error {
+func (a *Admin) transferLeader(ctx context.Context, api *client.Client) error {
 	p := a.child.Plan
 	var candidates []string
 	for _, id := range p.Controllers {
@@ -123,7 +123,7 @@ func (a *Admin) RunTraffic(ctx context.Context) {
 	}
 	// A leader election during the rest of set-up may have moved the leader.
 	if a.child.SleepUntil(ctx, -time.Second/2) {
-		if err := a.placeLeader(ctx, a.operators[0].clients[anyController]); err != nil {
+		if err := a.transferLeader(ctx, a.operators[0].clients[anyController]); err != nil {
 			a.child.Logger.Warn("the leader may be outside leader_region", "error", err)
 		}
 	}

@@ -23,25 +23,25 @@ func (a *Analysis) mustServe(start time.Duration) bool {
 	return a.Truth.getServing(start, start+serviceHorizon) != 0
 }
 
-type tally struct{ attempted, succeeded int }
+type attemptCounts struct{ attempted, succeeded int }
 
-func (t *tally) add(other tally) {
+func (t *attemptCounts) add(other attemptCounts) {
 	t.attempted += other.attempted
 	t.succeeded += other.succeeded
 }
 
-// throughput tallies attempts by window. Arrivals are open loop, so the
+// throughput counts attempts by window. Arrivals are open loop, so the
 // attempts are the throughput of the same load with no fault.
-type throughput map[time.Duration]*tally
+type throughput map[time.Duration]*attemptCounts
 
-func (a *Analysis) tallyAttempt(windows throughput, start time.Duration, succeeded bool) {
+func (a *Analysis) countAttempt(windows throughput, start time.Duration, succeeded bool) {
 	truth := a.Truth
 	if truth.states[truth.findState(start)].quorate == truth.all || !a.mustServe(start) {
 		return
 	}
 	window := start.Truncate(ThroughputWindow)
 	if windows[window] == nil {
-		windows[window] = &tally{}
+		windows[window] = &attemptCounts{}
 	}
 	windows[window].attempted++
 	if succeeded {
@@ -49,8 +49,8 @@ func (a *Analysis) tallyAttempt(windows throughput, start time.Duration, succeed
 	}
 }
 
-func (windows throughput) judge(rule *Rule) {
-	var total tally
+func (windows throughput) checkWindows(rule *Rule) {
+	var total attemptCounts
 	for _, start := range slices.Sorted(maps.Keys(windows)) {
 		window := *windows[start]
 		total.add(window)
@@ -68,16 +68,16 @@ func (a *Analysis) checkAvailability(result *Result) {
 	connects, logins := throughput{}, throughput{}
 	for _, connect := range a.Connects {
 		if connect.Access == history.AccessAllowed && !connect.Ineligible {
-			a.tallyAttempt(connects, connect.Start, connect.Code == 0 && !connect.WrongReply)
+			a.countAttempt(connects, connect.Start, connect.Code == 0 && !connect.WrongReply)
 		}
 	}
 	for _, login := range a.Logins {
 		if a.isLoginEligible(login) {
-			a.tallyAttempt(logins, login.Start, login.Code == 0)
+			a.countAttempt(logins, login.Start, login.Code == 0)
 		}
 	}
-	connects.judge(result.addEssentialRule("at least half of connects succeed during controller faults"))
-	logins.judge(result.addEssentialRule("at least half of logins succeed during controller faults"))
+	connects.checkWindows(result.addEssentialRule("at least half of connects succeed during controller faults"))
+	logins.checkWindows(result.addEssentialRule("at least half of logins succeed during controller faults"))
 }
 
 func (a *Analysis) isLoginEligible(login history.Login) bool {
