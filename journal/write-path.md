@@ -10,6 +10,10 @@ index. A forward that may be lost is repeated in the next term or after 3 s, and
 because it first spends about 365 ms leaving a silent controller. The timeout is now 450 ms, and 600 ms for a write in flight. A
 ReadIndex needs at most 140 ms.
 
+That made healthy clusters refuse on an overloaded machine (load average 140 on 32 cores), where each of a follower's four hops waits
+for a core. The timeout is therefore 750 ms while the leader and a majority are still heard. A majority alone was rejected as the
+condition: when only the leader dies silently, a client first spends its 365 ms on that leader, and the sum passes a second.
+
 **Measured** with `go test -bench . ./internal/controller/consensus`: all members in one process and one heap, real files and TLS on
 loopback, closed loop, 16 threads. The 32-core machine was shared, and its load average rose from 35 to 142 during the three runs, so
 these figures show an order of magnitude and are not a comparison with etcd.

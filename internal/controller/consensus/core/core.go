@@ -204,6 +204,7 @@ func (c *Core) Receive(message Message) {
 		return
 	}
 	sender := c.findOrAddPeer(message.Peer)
+	sender.messageAt = c.now
 	c.recordCounter(sender, body.DiskCounter)
 	if status := body.GetStatus(); status != nil {
 		c.handleStatus(sender, status)

@@ -25,6 +25,8 @@ type peer struct {
 	// status is the latest one in this cluster epoch and process, or nil.
 	status  *peerv1.Status
 	heardAt clock.Instant
+	// messageAt is when the last message of any kind arrived.
+	messageAt clock.Instant
 	// index is the peer's served index, which Applied raises between two Statuses.
 	index uint64
 	// counter is the greatest heard, in any process.

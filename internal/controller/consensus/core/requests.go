@@ -21,6 +21,9 @@ const (
 	// inFlightTimeout replaces it for a forwarded write, whose last proof can be one
 	// round interval and two round trips old while there is quorum.
 	inFlightTimeout = 600 * time.Millisecond
+	// slowQuorumTimeout replaces both while the leader and a majority are heard. A client
+	// has then rarely lost time on a silent controller, so the answer is still within a second.
+	slowQuorumTimeout = 750 * time.Millisecond
 	// MaxWriteDuration and maxReadDuration end a request even while there is quorum.
 	MaxWriteDuration = 15 * time.Second
 	maxReadDuration  = 3 * time.Second
@@ -118,7 +121,7 @@ func (c *Core) admitRequest(request Request) error {
 	case len(request.Command) > maxCommandSize:
 		return apierror.New(apierror.InvalidArgument, "transaction is too large: size=%d limit=%d", len(request.Command), maxCommandSize)
 	case c.election.leader == raft.None && c.countSpareVoters(nil) < 0 && c.uptime >= peerTimeout:
-		return c.explainRefusal()
+		return c.explainRefusal(0)
 	case c.requests.openCount >= maxOpenRequests || c.requests.openSize+len(request.Command) > maxOpenSize:
 		return buildOverloadError("open requests: count=%d size=%d", c.requests.openCount, c.requests.openSize)
 	case request.Kind != KindRead && c.served.RequestCount >= maxRecordedResults && !c.hasExpiredResults():
@@ -138,13 +141,13 @@ func buildOverloadError(format string, values ...any) error {
 	return err
 }
 
-// explainRefusal returns the error for a request that entered no log.
-func (c *Core) explainRefusal() error {
+// explainRefusal returns the error for a request that entered no log within waitDuration.
+func (c *Core) explainRefusal(waitDuration time.Duration) error {
 	if !c.isReady() && slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.NotReady, "the controller is joining the cluster")
 	}
 	if c.countSpareVoters(nil) >= 0 {
-		return apierror.New(apierror.NoQuorum, "no leader confirmed a majority within timeout=%s", quorumTimeout)
+		return apierror.New(apierror.NoQuorum, "no leader confirmed a majority within timeout=%s", waitDuration)
 	}
 	return apierror.New(apierror.NoQuorum, "no majority is reachable: reachable_voters=%d voters=%d",
 		c.countVoters(c.isIntact), c.countVoters(func(*peerv1.Member) bool { return true }))
@@ -303,9 +306,13 @@ func (c *Core) expireRequests() {
 		return
 	}
 	c.resolveRegionWaits()
+	unsentLimit, inFlightLimit := quorumTimeout, inFlightTimeout
+	if c.hasHeardLeaderAndMajority() {
+		unsentLimit, inFlightLimit = slowQuorumTimeout, slowQuorumTimeout
+	}
 	for _, request := range state.all {
 		if request.phase == awaitingQuorum || request.phase == awaitingApply {
-			c.checkDeadline(request)
+			c.checkDeadline(request, unsentLimit, inFlightLimit)
 		}
 	}
 	isFinished := func(request *openRequest) bool { return request.phase == finished }
@@ -313,17 +320,28 @@ func (c *Core) expireRequests() {
 	state.reads = slices.DeleteFunc(state.reads, isFinished)
 }
 
-func (c *Core) checkDeadline(request *openRequest) {
+// hasHeardLeaderAndMajority reports whether both sent a message within
+// quorumTimeout, which distinguishes a slow cluster from a lost one. It proves no quorum.
+func (c *Core) hasHeardLeaderAndMajority() bool {
+	isHeard := func(raftID uint64) bool {
+		peer := c.findPeer(getController(raftID))
+		return raftID == c.disk.metadata.RaftId || c.isReachable(peer) && peer.status.RaftId == raftID && c.now.Sub(peer.messageAt) < quorumTimeout
+	}
+	heardCount := c.countVoters(func(member *peerv1.Member) bool { return isHeard(member.RaftId) })
+	return c.election.leader != raft.None && isHeard(c.election.leader) && heardCount > c.countVoters(func(*peerv1.Member) bool { return true })/2
+}
+
+func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration) {
 	elapsed := c.now.Sub(request.arrivedAt)
 	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
 	var err error
 	switch {
-	case request.proposal == nil && unprovedFor >= quorumTimeout:
-		err = c.explainRefusal()
+	case request.proposal == nil && unprovedFor >= unsentLimit:
+		err = c.explainRefusal(unsentLimit)
 	case request.proposal == nil && elapsed >= maxReadDuration:
 		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
 	case request.proposal == nil:
-	case unprovedFor >= inFlightTimeout:
+	case unprovedFor >= inFlightLimit:
 		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
 	case elapsed >= MaxWriteDuration:
 		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)

@@ -21,6 +21,8 @@ type network struct {
 	cuts [idLimit][idLimit]cut
 	// arrivals keeps each sender, receiver and lane in order.
 	arrivals [idLimit][idLimit][2]time.Duration
+	// extraDelay is added to every message.
+	extraDelay time.Duration
 }
 
 func getDelay(from, to *machine) time.Duration {
@@ -40,7 +42,7 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 	if receiver == nil || !sender.accepts(to.id) || cut.active && cut.heldUntil <= w.now || w.faulty && w.drawChance(w.profile.lossRate) {
 		return
 	}
-	arrival := max(w.now, cut.heldUntil) + getDelay(from, to) + w.drawDuration(time.Millisecond)
+	arrival := max(w.now, cut.heldUntil) + getDelay(from, to) + w.network.extraDelay + w.drawDuration(time.Millisecond)
 	if w.faulty && w.random.Uint32()%1024 == 0 {
 		arrival += w.drawDuration(1500 * time.Millisecond)
 	}

@@ -1,8 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 )
 
 // An idle cluster writes only renewals, so no checkpoint ever replaces its log file.
@@ -67,5 +71,36 @@ func TestEpochIsWithheldUntilDurable(t *testing.T) {
 	w.advance(6 * time.Second)
 	if number := survivor.process.core.Epoch().GetNumber(); number != 1 {
 		t.Errorf("epoch number = %d after the write, expected 1", number)
+	}
+}
+
+// A follower's ReadIndex takes four hops, so 130 ms on each exceeds the timeout for a lost quorum.
+func TestRefusalTimeoutDependsOnHeardPeers(t *testing.T) {
+	for _, testCase := range []struct {
+		name        string
+		extraDelay  time.Duration
+		pausedCount int
+		expected    error
+		timeout     time.Duration
+	}{
+		{"slow majority answers", 130 * time.Millisecond, 0, nil, 750 * time.Millisecond},
+		{"slower majority is refused", 220 * time.Millisecond, 0, apierror.NoQuorum, 800 * time.Millisecond},
+		{"silent leader", 0, 1, apierror.NoQuorum, 500 * time.Millisecond},
+		{"silent majority", 0, 2, apierror.NoQuorum, 500 * time.Millisecond},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			w := startThreeMembers()
+			w.network.extraDelay = testCase.extraDelay
+			w.advance(2 * time.Second)
+			for _, m := range w.machines[:testCase.pausedCount] {
+				m.process.pausedUntil = w.now + time.Minute
+			}
+			w.advance(50 * time.Millisecond)
+			read := w.submit(w.machines[2].process, core.KindRead, "read", commandPut)
+			w.advance(testCase.timeout)
+			if read.response == nil || !errors.Is(read.response.Err, testCase.expected) {
+				t.Errorf("response = %+v after %s, expected error %v", read.response, testCase.timeout, testCase.expected)
+			}
+		})
 	}
 }
