@@ -61,7 +61,7 @@ type rack struct {
 // roleCosts are the roles' shares of the machines. They follow the processor time
 // and packets measured at full scale (journal/simulator-design.md), with headroom
 // for transit routers, which inherit the load of those that fail.
-var roleCosts = map[scenario.Role]float64{scenario.Access: 0.5, scenario.Hosting: 0.16, scenario.Transit: 0.34}
+var roleCosts = map[scenario.Role]float64{scenario.Access: 0.29, scenario.Hosting: 0.16, scenario.Transit: 0.55}
 
 // heartbeatShare is the part of a role's cost that depends on its links and not on its traffic.
 const heartbeatShare = 0.25
