@@ -1,6 +1,6 @@
 # Departures from the model-checked circuit protocol
 
-The ownership rules (the ingress arbitrates, epochs rise, tickets open circuits) came with a bounded model check.
+The ownership rules (the ingress arbitrates, epochs rise, tickets open circuits) had passed a bounded model check, which is not in this repository.
 These four changes were made while writing the tables. The deterministic simulation of
 `internal/router/ownership` is the evidence for them.
 

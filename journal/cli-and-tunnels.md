@@ -43,7 +43,7 @@ A port from `:0` is in the ephemeral range, where an outgoing connection can tak
 
 - They expected a forced recovery to delete the lost controllers. It keeps them as non-voters, which rejoin with an empty data directory. The runbook now covers both ways back.
 - They expected live circuits to leave a draining transit router. Only an ingress can request a reroute, and it does not know which transit routers drain.
-  The test now checks what the product does: new circuits avoid the router, and a live stream survives its stop.
+  The test was weakened to match. Circuits have since been made to move, and the assertion is back (see [promise-check.md](promise-check.md)).
 - The CA rotation test took "the certificate changed" for "it is under the new root". A host that renewed before its controller had switched roots got another
   certificate under the old one, and `retire-ca` locked it out. The test now verifies the chain, and a controller issues nothing until it has switched. The test also found that hosts, which never logged in, did not renew at all.
 - A paused owner that wakes sends no command in these tests: the ingress's count of rejected commands stayed 0. They assert that none is obeyed, not that one is rejected.

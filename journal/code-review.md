@@ -1,6 +1,6 @@
 # A review by reading, random input and fuzzing
 
-A reader who had not written the code went through consensus, the API, the gateway, the client, the router, streams and the SDK. Each
+A model that had not written the code read consensus, the API, the gateway, the client, the router, streams and the SDK. Each
 fault below had a failing test before its fix. The library checks are in [library-assumptions.md](library-assumptions.md).
 
 | Fault | Fix | Test |

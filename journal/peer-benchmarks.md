@@ -1,6 +1,6 @@
 # Comparing with etcd and Consul
 
-**Problem.** The lookup and write targets are ratios to etcd and Consul. The figures that came with them (65,000 and 36,000 reads, 24,000 puts
+**Problem.** The lookup and write targets are ratios to etcd and Consul. Earlier measurements (65,000 and 36,000 reads, 24,000 puts
 a second) had no limit on latency, and the reads were closed loop, so they cannot be compared with an open-loop rate at p99 under 50 ms.
 
 **Chosen.** `bench/peers` calls the generator, search and output of `holdfast-sim bench` through `bench.NewExternalCommand`, so that no pass rule exists twice.

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-**Problem.** Every other checker was written alongside the code that it checks. `test/promises` was written from the requirements and
+**Problem.** Every other checker was written alongside the code that it checks. `test/promises` was written from the promises and
 the manual, and uses only the binary, the SDK and the API. `docs/guarantees.md` is its list of promises.
 
 ## Design
@@ -47,7 +47,9 @@ Not violations: a stream whose host has restarted waits about 15 s for its reset
 **Not covered:** partitions, lost unsynced writes, clock steps, adding or removing members, `unblock`, `close_on_session_expiry`, revocation at
 the egress only, F1 at scale, and which commands a router obeys.
 
-## Reviews of tests that changed after a failure
+## Tests that changed after a failure
+
+The verdicts are model-labelled, by a model that had not written the changes.
 
 | Change | Verdict |
 |---|---|

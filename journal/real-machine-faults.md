@@ -2,15 +2,15 @@
 
 ## Problem
 
-Killing a process leaves the page cache intact, so no test on one machine can show a missing fsync. And nobody had followed the
-deployment guide or the runbook without having written the code.
+Killing a process leaves the page cache intact, so no test on one machine can show a missing fsync. And the
+deployment guide and the runbook had never been followed from empty machines.
 
 ## Setup
 
 Ten virtual machines with 2 cores each, at commit 8bd8454. Five controllers (east 3, central 1, west 1), two machines with an edge and a
 transit router each, one for the clients, and two spares. Added round trips: east to central 20 ms, east to west 60 ms, central to west
 40 ms. Traffic went through software tunnels, so the latencies are indicative only. A power loss killed a machine's processes without closing
-their connections and dropped its unsynced writes. There was no systemd, so the units' commands were run by hand, and the units remain untested.
+their connections and dropped its unsynced writes. There was no systemd, so the units' commands were run directly, and the units remain untested.
 
 One run of 304 s, with every answer recorded:
 
@@ -75,5 +75,5 @@ Trying the other commands on `holdfast dev` found these, all fixed:
 - Enrolling with a reusable key and no `--name` said only `name is empty`. A wrong argument count did not show the expected arguments.
 - A node config file with a byte order mark was refused as `unknown field "version"`, and a no-break space as `unexpected key name`.
 
-Not fixed: completion knows commands, flags and kinds but not object names, and `explain` says `0 of 0 terminators are online` for a
-service whose hosts have withdrawn, while `get terminators` lists them as offline.
+Fixed later: `explain` said `0 of 0 terminators are online` for a service whose hosts had withdrawn, while `get terminators` listed them
+as offline. It counted only announced terminators. Not fixed: completion knows commands, flags and kinds but not object names.

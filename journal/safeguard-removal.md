@@ -2,7 +2,7 @@
 
 ## Problem
 
-Hand-written violating histories show that a rule can fire. They do not show that a scenario drives a broken product into it.
+Synthetic violating histories show that a rule can fire. They do not show that a scenario drives a broken product into it.
 So each safeguard was removed in turn, in a scratch copy, and a scenario was run with real processes. Each row is one run with seed 1.
 The unchanged product passed every check on `short-limits`, `disk-faults`, `old-disk`, `stale-minority` and `demo`. The machine was shared, so many
 of these runs were void for generator lag. No rule below depends on that lag.
