@@ -41,7 +41,19 @@ Not tried: writing replies from the reader's goroutine, decoding without allocat
 Commit 21febd4 signs tickets with Ed25519, and the next commit removes that. To leave the router unchanged it derives the signing key from the
 same shared secret, so it has the cost of signatures and not their benefit, which is that any router could verify a ticket.
 Sealing and verifying one ticket took 0.54 to 0.73 µs with the MAC and 82 to 103 µs with signatures (`BenchmarkSealAndVerifyTicket`, shared).
-MACs stay: only the egress verifies a ticket.
+A controller with signed tickets reached 63,000, 83,000 and 84,000 dials/s (`--duration 3s`), against 235,000 and 236,000 with MACs a few
+commits later. MACs stay: only the egress verifies a ticket.
+
+## Logins through routers against HTTPS
+
+Through routers, 42,000 to 45,000 logins/s at 167 to 180 µs each. Over HTTPS, where each device of a storm needs its own mutual TLS handshake,
+3,800 to 7,700/s at 935 to 1,150 µs each (scale 0.05, `--duration 3s`). Devices therefore log in through their router.
+
+## Scale 10
+
+Offered 150,000 dials/s and 6,670 logins/s, one controller answered 76,000 to 119,000 dials/s and shed the rest. I took no profile. The
+suspects are the sweeps, which rescan 20 million records on four cores for the benchmark's 20 deletions a second, the smaller batches of
+10,000 connections, and the logins' one core. A filter of identities for each ingress would let a sweep skip most tables.
 
 ## Dials behind repairs
 
