@@ -16,8 +16,9 @@ const (
 	callTimeout = 3 * time.Second
 	// connectWait is the least polling interval of a call that has no controller left to ask.
 	connectWait = 20 * time.Millisecond
-	// attemptTimeout is about twice the longest round trip between regions.
-	attemptTimeout = 150 * time.Millisecond
+	// Each call earns hedgeRatio, and a hedge away from a responsive controller costs 1.
+	hedgeRatio     = 0.1
+	maxHedgeBudget = 5
 	maxCallCount   = 1 << 15
 )
 
@@ -55,8 +56,8 @@ type call struct {
 	deadline clock.Instant
 	attempts []attempt
 	timer    *time.Timer
-	// sentAt is when the latest attempt was sent.
-	sentAt clock.Instant
+	// checkedAt is when the latest attempt was sent or last found overdue.
+	checkedAt clock.Instant
 	// failure is the most informative error so far. After a denial, only a
 	// controller with an index above the denial's may answer.
 	failure  *apiv1.Error
@@ -65,14 +66,15 @@ type call struct {
 }
 
 // Call asks the preferred controller. It asks another, in another region if
-// possible, when the reply times out or says that another may know better. So a
-// silent controller costs one attemptTimeout. The caller must hold no lock that
+// possible, when the reply is late or says that another may know better. So a
+// silent controller costs one hedge delay. The caller must hold no lock that
 // the request's functions take.
 func (p *Pool) Call(request Call) {
 	now := clock.ReadProcessClock()
 	started := &call{Call: request, pool: p, deadline: now.Add(callTimeout)}
 	p.mutex.Lock()
 	p.callCount++
+	p.hedgeBudget = min(p.hedgeBudget+hedgeRatio, maxHedgeBudget)
 	if p.callCount > maxCallCount {
 		started.failure = apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, Message: "the router has too many pending requests", RetryAfter: time.Second})
 		started.failAndUnlock()
@@ -106,8 +108,8 @@ func (c *call) isWorthWaiting(now clock.Instant, candidate *session) bool {
 
 func (c *call) attemptAndUnlock(now clock.Instant, target *session) {
 	pool, index := c.pool, len(c.attempts)
-	c.attempts, c.sentAt = append(c.attempts, attempt{target: target, pending: true}), now
-	c.armTimer(attemptTimeout)
+	c.attempts, c.checkedAt = append(c.attempts, attempt{target: target, pending: true}), now
+	c.armTimer(target.hedgeDelay())
 	pool.mutex.Unlock()
 	message := c.NewRequest(target.id)
 	pool.mutex.Lock()
@@ -176,13 +178,22 @@ func (c *call) handleTimer() {
 		return
 	}
 	if count := len(c.attempts); count > 0 && c.attempts[count-1].pending && now < c.deadline {
-		if remaining := attemptTimeout - now.Sub(c.sentAt); remaining > time.Millisecond {
+		late := c.attempts[count-1].target
+		remaining := late.hedgeDelay() - now.Sub(c.checkedAt)
+		switch {
+		case remaining > time.Millisecond:
+		case late.conn.LastReceived() < c.checkedAt:
+			late.overdueAt = now
+		case pool.hedgeBudget >= 1:
+			pool.hedgeBudget--
+		default:
+			// The controller is slow and not silent, so a hedge would add load.
+			c.checkedAt, remaining = now, late.hedgeDelay()
+		}
+		if remaining > time.Millisecond {
 			c.armTimer(remaining)
 			pool.mutex.Unlock()
 			return
-		}
-		if late := c.attempts[count-1].target; late.conn.LastReceived() < c.sentAt {
-			late.overdueAt = now
 		}
 	}
 	c.advanceAndUnlock(now)

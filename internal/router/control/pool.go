@@ -1,5 +1,5 @@
 // Package control keeps a router connected to every controller, and chooses
-// and fails over among them.
+// and hedges among them.
 package control
 
 import (
@@ -58,6 +58,7 @@ type Pool struct {
 	sessions      []*session
 	sessionCount  uint64
 	lastRequestID uint64
+	hedgeBudget   float64
 	callCount     int
 	beacon        *wirev1.Beacon
 	// beaconReceivedAt is on options.Clock, which counts suspend.
@@ -67,7 +68,7 @@ type Pool struct {
 
 // NewPool returns a Pool that connects once Start is called, until ctx ends.
 func NewPool(ctx context.Context, options Options) *Pool {
-	return &Pool{options: options, ctx: ctx, dialers: map[string]context.CancelFunc{}}
+	return &Pool{options: options, ctx: ctx, dialers: map[string]context.CancelFunc{}, hedgeBudget: maxHedgeBudget}
 }
 
 // Send sends message to controller. If handle is not nil, message is a request,

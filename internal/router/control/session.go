@@ -23,6 +23,8 @@ const (
 	// stale a moment apart, which must not move circuits between them.
 	currentAge     = 2500 * time.Millisecond
 	requestTimeout = 5 * time.Second
+	minHedgeMargin = 20 * time.Millisecond
+	maxHedgeMargin = 150 * time.Millisecond
 )
 
 var limits = wire.Limits{MaxFrameSize: 64 << 20, MaxQueueSize: 16 << 20}
@@ -43,7 +45,8 @@ type session struct {
 	outdated bool
 	// overdueAt is when a request was last found unanswered in complete silence.
 	overdueAt, heartbeatAt clock.Instant
-	minLatency             time.Duration
+	// These are the estimators of RFC 6298, and the least sample.
+	smoothedLatency, latencyDeviation, minLatency time.Duration
 }
 
 type pendingRequest struct {
@@ -69,7 +72,16 @@ func (s *session) isYoungerThan(limit time.Duration) bool {
 }
 
 func (s *session) recordLatency(sample time.Duration) {
-	if s.minLatency == 0 || sample < s.minLatency {
-		s.minLatency = sample
+	if s.minLatency == 0 {
+		s.smoothedLatency, s.latencyDeviation, s.minLatency = sample, sample/8, sample
+		return
 	}
+	s.latencyDeviation += ((s.smoothedLatency - sample).Abs() - s.latencyDeviation) / 4
+	s.smoothedLatency += (sample - s.smoothedLatency) / 8
+	s.minLatency = min(s.minLatency, sample)
+}
+
+func (s *session) hedgeDelay() time.Duration {
+	margin := s.smoothedLatency - s.minLatency + 4*s.latencyDeviation
+	return s.minLatency + min(max(margin, minHedgeMargin), maxHedgeMargin)
 }
