@@ -71,7 +71,7 @@ func (t *Ingress) requestBackups(now clock.Instant) {
 			delete(t.unprotected, sequence)
 			continue
 		}
-		if isInOutage(circuit) || !circuit.acknowledged {
+		if isInOutage(circuit) || !circuit.acknowledged || !t.adoptOrphan(circuit) {
 			continue
 		}
 		repair, topologyVersion := circuit.repair, circuit.owner.state.TopologyVersion
