@@ -102,8 +102,6 @@ type Ingress struct {
 	unwatched []*pathState
 	// owners is sorted by ID.
 	owners []*owner
-	// successor adopts the circuits of silent owners. It is nil if no controller is fit.
-	successor *owner
 
 	wakeAt, backupAt, sweepAt, checkAt clock.Instant
 }

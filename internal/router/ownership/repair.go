@@ -183,7 +183,6 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 		t.cancelReroute(circuit)
 		circuit.repair = &repairState{outageStart: now}
 	}
-	t.adoptOrphan(circuit)
 	repair := circuit.repair
 	if now.Sub(repair.outageStart) >= outageTimeout {
 		t.abortCircuit(now, circuit, newLostReason("no path to the egress"))
@@ -212,7 +211,6 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 func (t *Ingress) switchPath(now clock.Instant, circuit *ingressCircuit, path *pathState) {
 	t.cancelReroute(circuit)
 	circuit.path = path
-	t.adoptOrphan(circuit)
 	t.observe(EventPathSwitched, circuit, circuit.owner.id, circuit.epoch)
 	t.queueDelegation(circuit)
 	t.announcePath(now, circuit)

@@ -71,7 +71,7 @@ func (t *Ingress) requestBackups(now clock.Instant) {
 			delete(t.unprotected, sequence)
 			continue
 		}
-		if isInOutage(circuit) || !circuit.acknowledged || !t.adoptOrphan(circuit) {
+		if isInOutage(circuit) || !circuit.acknowledged {
 			continue
 		}
 		repair, topologyVersion := circuit.repair, circuit.owner.state.TopologyVersion

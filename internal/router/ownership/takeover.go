@@ -22,6 +22,9 @@ const (
 	// releaseInterval lets closed circuits share one message.
 	releaseInterval    = 500 * time.Millisecond
 	delegateRetryDelay = 200 * time.Millisecond
+	// maxTakeoverDelay spreads the delegations of the routers that lost one
+	// controller, so that they do not queue ahead of dials at its successor.
+	maxTakeoverDelay = 2 * time.Second
 )
 
 // ControllerState is the router's view of a responsive controller.
@@ -132,11 +135,12 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 		owner.lagIndex = min(owner.lagIndex, highestIndex)
 	}
 	successor := t.selectSuccessor(now, controllers)
-	t.successor = successor
 	for _, owner := range t.owners {
 		unfit := !owner.responsive || owner.isLagging(now) || successor != nil && successor.state.Fresh && !owner.state.Fresh
-		// A silent owner keeps its circuits until adoptOrphan needs a path for one.
-		if unfit && owner.responsive && successor != nil && successor != owner && owner.circuitCount > 0 {
+		if unfit && successor != nil && successor != owner && owner.circuitCount > 0 {
+			if !owner.responsive && len(successor.delegations) == 0 {
+				successor.delegateAt = now.Add(t.drawJitter(maxTakeoverDelay))
+			}
 			t.takeOver(owner, successor)
 		} else if slices.Contains(returned, owner) && (owner.mayHoldRecords || owner.circuitCount > 0) {
 			t.takeOver(owner, owner)
@@ -194,25 +198,6 @@ func (t *Ingress) takeOver(previous, successor *owner) {
 	// Circuits without a path go first, as reroute requests.
 	t.scheduleWake(0)
 	t.backupAt = 0
-}
-
-// adoptOrphan delegates one circuit of a silent owner, under a new epoch. It
-// reports whether the circuit now has a responsive owner.
-func (t *Ingress) adoptOrphan(circuit *ingressCircuit) bool {
-	previous := circuit.owner
-	if previous.responsive || t.successor == nil {
-		return previous.responsive
-	}
-	t.lastEpoch++
-	previous.mayHoldRecords = true
-	t.observer(Event{Kind: EventTakeoverStarted, Controller: t.successor.id, Previous: previous.id, Epoch: t.lastEpoch, Count: 1})
-	if circuit.queued {
-		previous.delegations = slices.DeleteFunc(previous.delegations, func(other *ingressCircuit) bool { return other == circuit })
-		circuit.queued = false
-	}
-	circuit.takenOver = true
-	t.changeOwner(circuit, t.successor)
-	return true
 }
 
 // changeOwner moves the circuit to successor at the epoch that was issued last.
