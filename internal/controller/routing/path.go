@@ -231,7 +231,7 @@ func (n *Network) Reroute(current []uint32, keepPath bool, avoidLinks []*wirev1.
 	// The failure may be anywhere on current, so a disjoint path is the most likely to work.
 	for _, limits := range [...]constraints{{avoidLinks: avoidLinks, disjointFrom: [2][]uint32{current}}, {avoidLinks: avoidLinks}, {}} {
 		if primary = finder.findPath(&limits); !primary.IsEmpty() && !slices.Equal(primary.Routers(), current) {
-			return primary, Path{}
+			return primary, finder.findBackup(primary.Routers(), current, avoidLinks)
 		}
 	}
 	return Path{}, Path{}

@@ -125,6 +125,7 @@ func (s *routeSearch) tryCandidate(member *candidate) bool {
 	if s.route.Primary = s.finder.findPath(&constraints{avoidLinks: s.avoidLinks}); s.route.Primary.IsEmpty() {
 		return false
 	}
+	s.route.Backup = s.finder.findBackup(s.route.Primary.Routers(), nil, s.avoidLinks)
 	return true
 }
 

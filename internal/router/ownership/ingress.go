@@ -87,6 +87,8 @@ type Ingress struct {
 	// deferred holds the idle circuits on broken paths, which are repaired from deferredAt on.
 	deferred   map[uint64]*ingressCircuit
 	deferredAt clock.Instant
+	// unprotected holds the circuits that may lack a backup path.
+	unprotected map[uint64]*ingressCircuit
 	// sessionLimits holds the circuits that end with their device's session.
 	sessionLimits map[uint64]clock.Instant
 
@@ -101,7 +103,7 @@ type Ingress struct {
 	// owners is sorted by ID.
 	owners []*owner
 
-	wakeAt, sweepAt, checkAt clock.Instant
+	wakeAt, backupAt, sweepAt, checkAt clock.Instant
 }
 
 // NewIngress returns an empty table. observer may be nil.
@@ -114,6 +116,7 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 		circuits:      map[uint64]*ingressCircuit{},
 		urgent:        map[uint64]*ingressCircuit{},
 		deferred:      map[uint64]*ingressCircuit{},
+		unprotected:   map[uint64]*ingressCircuit{},
 		sessionLimits: map[uint64]clock.Instant{},
 		paths:         map[route.Path]*pathState{},
 		wakeAt:        never,
@@ -126,8 +129,11 @@ func (t *Ingress) Tick(now clock.Instant, controllers []ControllerState) {
 	t.superviseOwners(now, controllers)
 	t.superviseProbes(now)
 	t.repairDeferred(now)
+	if now >= t.backupAt {
+		t.requestBackups(now)
+	}
 	if now >= t.sweepAt {
-		t.sweepAt = now.Add(watchInterval)
+		t.sweepAt = now.Add(backupInterval)
 		t.watchBackups(now)
 		t.expireSessions(now)
 	}
@@ -297,6 +303,7 @@ func (t *Ingress) removeCircuit(circuit *ingressCircuit) {
 	delete(t.circuits, circuit.sequence)
 	delete(t.urgent, circuit.sequence)
 	delete(t.deferred, circuit.sequence)
+	delete(t.unprotected, circuit.sequence)
 	delete(t.sessionLimits, circuit.sequence)
 }
 

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -18,7 +19,8 @@ const (
 	minHedgeDelay = 40 * time.Millisecond
 	// A circuit with no segment for idleTime is repaired within maxDeferral, or
 	// with its next segment. Most circuits are idle, and repairing them all at
-	// once would delay the others at a busy egress.
+	// once would delay the others at a busy egress. The deferral leaves time to
+	// have a new backup within 2 s.
 	idleTime    = 3 * time.Second
 	maxDeferral = time.Second
 	// deferredBatchSize bounds the work of one Tick.
@@ -27,13 +29,15 @@ const (
 	wakeGranularity = 5 * time.Millisecond
 )
 
-// repairState exists while a circuit lacks a working path.
+// repairState exists while a circuit lacks a working path or a backup.
 type repairState struct {
 	// outageStart is 0 while the circuit has a working path.
 	outageStart clock.Instant
 	// request is the reroute that the owner has not answered yet.
 	request     *rerouteRequest
 	requestedAt clock.Instant
+	// topologyVersion is the owner's when it was last asked for a backup.
+	topologyVersion uint64
 	// offer is a reroute that waits for the answer to a probe above offerNonce.
 	offer      ticket
 	offerNonce uint64
@@ -61,6 +65,7 @@ func (t *Ingress) classifyCircuits(now clock.Instant) {
 		switch {
 		case circuit.state == stateDialing || t.urgent[sequence] != nil:
 		case !circuit.path.broken:
+			t.noteMissingBackup(now, circuit)
 		case now.Sub(circuit.activeAt) >= idleTime:
 			t.deferred[sequence] = circuit
 		default:
@@ -114,11 +119,26 @@ func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
 		t.scheduleWake(max(circuit.retryAt, now.Add(wakeGranularity)))
 	default:
 		delete(t.urgent, circuit.sequence)
+		t.noteMissingBackup(now, circuit)
 	}
 }
 
 func isInOutage(circuit *ingressCircuit) bool {
 	return circuit.repair != nil && circuit.repair.outageStart != 0
+}
+
+// needsBackup reports whether the current path has a transit router, and the
+// ticket has no working path that avoids all of them.
+func needsBackup(circuit *ingressCircuit) bool {
+	current := circuit.path.route
+	return current.Len() > 2 && !slices.ContainsFunc(circuit.ticket.paths, func(other *pathState) bool {
+		for index := 1; index < current.Len()-1; index++ {
+			if other.route.Index(current.At(index)) >= 0 {
+				return false
+			}
+		}
+		return !other.broken
+	})
 }
 
 // repairOpening repeats an unacknowledged open, on the other path if there is
@@ -169,8 +189,7 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 		return
 	}
 	for _, path := range repair.offer.paths {
-		// A path with no known failure is used at once: a probe would add a round trip.
-		if !path.broken && (path != circuit.path || path.acknowledgedNonce > repair.offerNonce) {
+		if !path.broken && path.acknowledgedNonce > repair.offerNonce {
 			t.releaseTicket(circuit.ticket)
 			circuit.ticket, repair.offer = repair.offer, ticket{}
 			t.observe(EventCommandObeyed, circuit, circuit.owner.id, circuit.ticket.epoch)
@@ -184,7 +203,7 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 	}
 	offerWorks := repair.offer.findBackup(nil) != nil
 	if repair.request == nil && !offerWorks && (repair.requestedAt == 0 || now.Sub(repair.requestedAt) >= rerouteInterval) {
-		t.queueReroute(now, circuit)
+		t.queueReroute(now, circuit, false)
 	}
 }
 

@@ -12,14 +12,17 @@ import (
 
 const (
 	// rerouteInterval is the least time between two requests for one circuit.
-	rerouteInterval = 100 * time.Millisecond
-	watchInterval   = 250 * time.Millisecond
+	rerouteInterval = 500 * time.Millisecond
+	backupInterval  = 250 * time.Millisecond
+	// backupRetryInterval applies while the owner's topology is unchanged.
+	backupRetryInterval = 10 * time.Second
 )
 
 // rerouteRequest is pending while it is its circuit's repair.request.
 type rerouteRequest struct {
-	circuit *ingressCircuit
-	epoch   ids.Epoch
+	circuit  *ingressCircuit
+	epoch    ids.Epoch
+	keepPath bool
 }
 
 func (r *rerouteRequest) isPending() bool {
@@ -34,14 +37,61 @@ func (t *Ingress) cancelReroute(circuit *ingressCircuit) {
 	}
 }
 
-func (t *Ingress) queueReroute(now clock.Instant, circuit *ingressCircuit) {
+func (t *Ingress) queueReroute(now clock.Instant, circuit *ingressCircuit, keepPath bool) {
 	if !circuit.owner.responsive {
 		return
 	}
-	request := &rerouteRequest{circuit: circuit, epoch: circuit.epoch}
+	request := &rerouteRequest{circuit: circuit, epoch: circuit.epoch, keepPath: keepPath}
 	circuit.repair.request, circuit.repair.requestedAt = request, now
 	circuit.owner.reroutes = append(circuit.owner.reroutes, request)
 	t.scheduleWake(now)
+}
+
+func (t *Ingress) noteMissingBackup(now clock.Instant, circuit *ingressCircuit) {
+	if !needsBackup(circuit) {
+		return
+	}
+	if len(t.unprotected) == 0 {
+		// The jitter keeps the routers that saw one failure from asking together.
+		t.backupAt = now.Add(t.drawJitter(backupInterval))
+	}
+	t.unprotected[circuit.sequence] = circuit
+	t.scheduleBackups(now)
+}
+
+// scheduleBackups follows any change that may make a backup request due.
+func (t *Ingress) scheduleBackups(now clock.Instant) {
+	t.backupAt = min(t.backupAt, now.Add(backupInterval))
+}
+
+func (t *Ingress) requestBackups(now clock.Instant) {
+	t.backupAt = now.Add(backupRetryInterval)
+	for sequence, circuit := range iterateSorted(t.unprotected) {
+		if !needsBackup(circuit) {
+			delete(t.unprotected, sequence)
+			continue
+		}
+		if isInOutage(circuit) || !circuit.acknowledged {
+			continue
+		}
+		repair, topologyVersion := circuit.repair, circuit.owner.state.TopologyVersion
+		if repair == nil {
+			repair = new(repairState)
+			circuit.repair = repair
+		}
+		interval := backupRetryInterval
+		if repair.topologyVersion != topologyVersion {
+			interval = rerouteInterval
+		}
+		switch dueAt := repair.requestedAt.Add(interval); {
+		case repair.request != nil:
+		case repair.requestedAt != 0 && now < dueAt:
+			t.backupAt = min(t.backupAt, max(dueAt, now.Add(backupInterval)))
+		default:
+			repair.topologyVersion = topologyVersion
+			t.queueReroute(now, circuit, true)
+		}
+	}
 }
 
 func (t *Ingress) flushReroutes(now clock.Instant) {
@@ -54,7 +104,7 @@ func (t *Ingress) flushReroutes(now clock.Instant) {
 			message := &wirev1.RerouteRequest{AvoidLinks: t.listDownLinks(now)}
 			for _, request := range batch {
 				message.Circuits = append(message.Circuits, &wirev1.Reroute{
-					Circuit: newRecord(request.circuit), EgressIncarnation: uint64(request.circuit.egressIncarnation),
+					Circuit: newRecord(request.circuit), EgressIncarnation: uint64(request.circuit.egressIncarnation), KeepPath: request.keepPath,
 				})
 			}
 			owner.rerouteBatchCount++
@@ -70,6 +120,7 @@ func (t *Ingress) flushReroutes(now clock.Instant) {
 
 func (t *Ingress) handleRerouteReply(now clock.Instant, sender *owner, batch []*rerouteRequest, reply *wirev1.RerouteReply) {
 	t.HandleRevoke(now, sender.id, reply.GetRevoke())
+	t.scheduleBackups(now)
 	answered := len(reply.GetSealedTickets()) == len(batch)
 	for index, request := range batch {
 		circuit := request.circuit
@@ -79,9 +130,11 @@ func (t *Ingress) handleRerouteReply(now clock.Instant, sender *owner, batch []*
 		circuit.repair.request = nil
 		switch {
 		case !answered:
+			// No topology has this version, so the request is repeated soon.
+			circuit.repair.topologyVersion = ^sender.state.TopologyVersion
 		case len(reply.SealedTickets[index]) > 0:
 			t.acceptReroute(now, request, reply.SealedTickets[index])
-		case sender.state.CanLogin && t.isEgressUnreachable(now, circuit):
+		case !request.keepPath && sender.state.CanLogin && t.isEgressUnreachable(now, circuit):
 			// The stream can resume through the host's other router. Without
 			// logins it might get no new circuit, so then it waits for this one.
 			t.abortCircuit(now, circuit, newLostReason("the egress is unreachable"))
@@ -102,11 +155,26 @@ func (t *Ingress) acceptReroute(now clock.Instant, request *rerouteRequest, seal
 	if err != nil {
 		return
 	}
-	if offer.epoch != circuit.epoch {
+	if offer.epoch != circuit.epoch || request.keepPath && !offer.lists(circuit.path) {
 		t.releaseTicket(offer)
 		return
 	}
-	t.releaseTicket(circuit.repair.offer)
-	circuit.repair.offer, circuit.repair.offerNonce = offer, t.lastNonce
+	if request.keepPath {
+		// The egress sees this ticket with the next switch.
+		t.releaseTicket(circuit.ticket)
+		circuit.ticket = offer
+		t.observe(EventCommandObeyed, circuit, circuit.owner.id, offer.epoch)
+	} else {
+		t.releaseTicket(circuit.repair.offer)
+		circuit.repair.offer, circuit.repair.offerNonce = offer, t.lastNonce
+	}
+	// The owner may not know yet of the failure that caused the request, so a
+	// probe decides, and a backup that turns out broken is replaced soon.
+	circuit.repair.topologyVersion = ^circuit.owner.state.TopologyVersion
+	for _, path := range offer.paths {
+		if path != circuit.path && (path.broken || !path.watched) {
+			t.probePath(now, path)
+		}
+	}
 	t.repairCircuit(now, circuit)
 }

@@ -125,6 +125,9 @@ func (t *Ingress) superviseOwners(now clock.Instant, controllers []ControllerSta
 		if !owner.responsive || owner.state.Connection != state.Connection {
 			returned = append(returned, owner)
 		}
+		if owner.state.TopologyVersion != state.TopologyVersion {
+			t.scheduleBackups(now)
+		}
 		owner.state, owner.responsive = state, true
 		if state.Index >= owner.lagIndex {
 			owner.lagIndex, owner.lagStart = highestIndex, now
@@ -194,6 +197,7 @@ func (t *Ingress) takeOver(previous, successor *owner) {
 	}
 	// Circuits without a path go first, as reroute requests.
 	t.scheduleWake(0)
+	t.backupAt = 0
 }
 
 // changeOwner moves the circuit to successor at the epoch that was issued last.
