@@ -14,8 +14,10 @@ build:
 demo: build
 	bin/holdfast-sim run scenarios/demo.yaml --output out/demo
 
+# Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
 test:
-	go test -race -timeout 30m ./...
+	go test -race -exec true ./... > /dev/null
+	go test -race -count 1 -p 2 -timeout 30m ./...
 
 lint: bin/golangci-lint
 	go vet ./...

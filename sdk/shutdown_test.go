@@ -14,9 +14,11 @@ func TestShutdownReportsUndeliveredData(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	device := c.newClient("device")
 	dialed, accepted := c.connectPair(device, c.listen("host"))
-	// The host reads nothing, so the write ends with more queued than its window.
-	requireNoError(t, dialed.SetWriteDeadline(time.Now().Add(time.Second)))
-	_, _ = dialed.Write(make([]byte, 16<<20))
+	// The host reads nothing, so the byte after its window stays queued.
+	const windowSize = 4 << 20
+	requireNoError(t, dialed.SetWriteDeadline(time.Now().Add(time.Minute)))
+	_, err := dialed.Write(make([]byte, windowSize+1))
+	requireNoError(t, err)
 	requireNoError(t, dialed.Close())
 	time.AfterFunc(time.Second, func() { _ = accepted.Abort() })
 	if err := device.Shutdown(c.newContext()); !errors.Is(err, sdk.ErrReset) {

@@ -69,6 +69,10 @@ func sendRandomMessages[Request interface {
 		for range messageCount {
 			message := last.ProtoReflect().New()
 			fillMessage(random, message)
+			// The protocol has a router disconnect a device that misses a keepalive of a few milliseconds.
+			if device, ok := message.Interface().(*wirev1.DeviceMessage); ok && device.GetPing() != nil && device.GetPing().KeepaliveMs < 1000 {
+				device.GetPing().KeepaliveMs *= 10_000
+			}
 			_ = conn.SendMessage(message.Interface().(Request))
 		}
 		_ = conn.SendMessage(last)

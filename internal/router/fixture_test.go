@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,33 +42,36 @@ type fixture struct {
 	plan    *bootstrap.Cluster
 	keys    map[string]ed25519.PrivateKey
 	router  *router.Router
-	control *gatedNetwork
+	control *throttledNetwork
 }
 
-// gatedNetwork counts its dials, and blocks the writes of its connections while gate is locked.
-type gatedNetwork struct {
+// throttledNetwork counts its dials, and limits its connections to 320 KiB/s while throttled is set.
+type throttledNetwork struct {
 	wire.TCP
-	gate      sync.RWMutex
+	throttled atomic.Bool
 	dialCount atomic.Int64
 }
 
-type gatedConn struct {
+type throttledConn struct {
 	*net.TCPConn
-	gate *sync.RWMutex
+	throttled *atomic.Bool
 }
 
-func (n *gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+func (n *throttledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.TCP.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	n.dialCount.Add(1)
-	return gatedConn{conn.(*net.TCPConn), &n.gate}, nil
+	return throttledConn{conn.(*net.TCPConn), &n.throttled}, nil
 }
 
-func (c gatedConn) Write(data []byte) (int, error) {
-	c.gate.RLock()
-	defer c.gate.RUnlock()
+// Write takes one TLS record of at most 16 KiB. It never blocks indefinitely,
+// because a controller closes a connection that is silent for 5 s.
+func (c throttledConn) Write(data []byte) (int, error) {
+	if c.throttled.Load() {
+		time.Sleep(50 * time.Millisecond)
+	}
 	return c.TCPConn.Write(data)
 }
 
@@ -92,7 +94,7 @@ func reserveAddress() string {
 
 func startFixture(t *testing.T, sessionTTL time.Duration) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, keys: map[string]ed25519.PrivateKey{}, control: &gatedNetwork{}}
+	f := &fixture{t: t, keys: map[string]ed25519.PrivateKey{}, control: &throttledNetwork{}}
 	all := &apiv1.Selector{All: true}
 	objects := store.Put(
 		&apiv1.Service{Name: "echo"},

@@ -15,11 +15,12 @@ func TestOversizedRequestIsRefused(t *testing.T) {
 }
 
 func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
-	const connectionCount, requestCount = 12, 250
+	// 70 MiB exceed a full send queue and one write in progress, which hold 32 MiB each.
+	const connectionCount, requestCount = 18, 250
 	f := startFixture(t, 0)
 	unenrolled, dialCount := f.replaceKey(f.issueCredentials(pki.RoleIdentity, "other")), f.control.dialCount.Load()
 	login := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: &wirev1.LoginRequest{IdToken: strings.Repeat("x", 16<<10)}}}
-	f.control.gate.Lock()
+	f.control.throttled.Store(true)
 	for range connectionCount {
 		noisy := f.connectDevice(unenrolled)
 		for range requestCount {
@@ -30,7 +31,7 @@ func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
 		for noisy.receiveMessage().RequestId != 1 {
 		}
 	}
-	f.control.gate.Unlock()
+	f.control.throttled.Store(false)
 	quiet := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device"))
 	f.waitUntil("another device logs in", func() bool {
 		_, err := quiet.sendRequest(quiet.buildLogin())
