@@ -1,0 +1,174 @@
+// Package formats checks that this version reads the files of earlier ones.
+// Never regenerate a fixture: add a directory with testdata/generate.sh.
+package formats
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/router/control"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// firstIndexOfEpochOne is the index of the fixture's restore. Later writes are in its log.
+const firstIndexOfEpochOne = 1 << 40
+
+// fixtureTime is just after the fixture was written, when no certificate, token or request ID has expired.
+var fixtureTime = time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC)
+
+// fixtureClock is a machine that booted at fixtureTime, whatever today's date is.
+type fixtureClock struct{}
+
+func (fixtureClock) Now() clock.Instant { return clock.ReadProcessClock() }
+func (c fixtureClock) Wall() time.Time  { return fixtureTime.Add(time.Duration(c.Now())) }
+func (fixtureClock) BootID() string     { return "fixture" }
+
+// fixture is a writable copy of testdata/v1.
+type fixture struct {
+	*testing.T
+	directory string
+}
+
+func must[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func copyFixture(t *testing.T) fixture {
+	t.Parallel()
+	f := fixture{t, t.TempDir()}
+	if err := os.CopyFS(f.directory, os.DirFS("testdata/v1")); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f fixture) resolvePath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f fixture) readFile(name string) []byte { return must(os.ReadFile(f.resolvePath(name))) }
+
+func (f fixture) loadControllerConfig() nodeconfig.Controller {
+	return must(nodeconfig.LoadController(f.resolvePath("c1/controller.yaml")))
+}
+
+// startController returns the options of a client that uses this controller only.
+func (f fixture) startController(config nodeconfig.Controller) client.Options {
+	config.ListenAddress, config.MetricsAddress = "127.0.0.1:0", ""
+	started := must(controller.Start(controller.Options{Config: config, Clock: fixtureClock{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil))}))
+	f.Cleanup(started.Close)
+	ctx, cancel := context.WithTimeout(f.Context(), 30*time.Second)
+	defer cancel()
+	for !started.Lease().Quorum {
+		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+			f.Fatalf("lease = %+v, expected quorum", started.Lease())
+		}
+	}
+	return client.Options{Controller: started.Address()}
+}
+
+func (f fixture) newClient(identityFile string, options client.Options) *client.Client {
+	created := must(client.New(must(pki.LoadCredentials(f.resolvePath(identityFile))), options))
+	f.Cleanup(func() { _ = created.Close() })
+	return created
+}
+
+// checkContent checks what both the data directory and the backup hold.
+func (f fixture) checkContent(options client.Options, expectedServices ...string) {
+	ctx, admin := f.Context(), f.newClient("admin.pem", options)
+	var services []string
+	for _, object := range must(admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_SERVICE}})).Objects {
+		services = append(services, object.GetService().GetName())
+	}
+	if !slices.Equal(services, expectedServices) {
+		f.Errorf("services = %v, expected %v", services, expectedServices)
+	}
+	if outcome := must(admin.ResolveRequest(ctx, "in-snapshot")); !outcome.Applied || outcome.Index >= firstIndexOfEpochOne {
+		f.Errorf("outcome of in-snapshot = %v, expected applied in epoch 0", outcome)
+	}
+	scanner := f.newClient("scanner.pem", options)
+	must(scanner.Login(ctx, ""))
+	if view := must(scanner.ListServices(ctx, &apiv1.ListServicesRequest{})).Services; len(view) != 1 || view[0].Name != "wms" {
+		f.Errorf("scanner's services = %v, expected only wms", view)
+	}
+	enrollment := client.Enrollment{Token: strings.TrimSpace(string(f.readFile("enrollment-token"))), Name: "new"}
+	must(client.Enroll(ctx, enrollment, options))
+}
+
+func TestControllerOpensDataDirectory(t *testing.T) {
+	f := copyFixture(t)
+	options := f.startController(f.loadControllerConfig())
+	f.checkContent(options, "printer", "wms")
+	admin := f.newClient("admin.pem", options)
+	if outcome := must(admin.ResolveRequest(t.Context(), "in-log")); !outcome.Applied || outcome.Index <= firstIndexOfEpochOne {
+		t.Errorf("outcome of in-log = %v, expected applied in epoch 1", outcome)
+	}
+	stolen := must(admin.List(t.Context(), &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "stolen"})).Objects[0]
+	if !stolen.GetIdentity().GetBlocked() {
+		t.Errorf("identity = %v, expected it to be blocked", stolen)
+	}
+}
+
+func TestBackupRestores(t *testing.T) {
+	f := copyFixture(t)
+	config := f.loadControllerConfig()
+	config.DataDirectory = t.TempDir()
+	must(bootstrap.Restore(config, bytes.NewReader(f.readFile("backup")), 0))
+	f.checkContent(f.startController(config), "wms")
+}
+
+func TestRouterStateLoads(t *testing.T) {
+	config := must(nodeconfig.LoadRouter(copyFixture(t).resolvePath("edge/router.yaml")))
+	state := must(control.LoadStateStore(config.DataDirectory, must(pki.LoadCredentials(config.CredentialsFile))))
+	saved := state.Config()
+	if saved.GetName() != "edge" || len(saved.Hosted) != 1 || saved.Hosted[0].Target != "127.0.0.1:18403" || state.FindController(1).GetName() != "c1" {
+		t.Errorf("config = %v, expected router edge with one terminator and controller c1", saved)
+	}
+	if epoch, counter := state.ClusterEpoch(), state.FindDiskCounter(1); epoch.GetNumber() != 1 || counter.GetCounter() == 0 {
+		t.Errorf("epoch = %v, disk counter = %v, expected epoch 1 and a counter", epoch, counter)
+	}
+}
+
+func TestKeyFilesLoad(t *testing.T) {
+	f := copyFixture(t)
+	root := must(pki.LoadRoot(f.resolvePath("root-key.pem")))
+	for _, expected := range []struct {
+		path, name string
+		role       pki.Role
+	}{
+		{"admin.pem", "admin", pki.RoleIdentity},
+		{"scanner.pem", "scanner", pki.RoleIdentity},
+		{"edge/credentials.pem", "edge", pki.RoleRouter},
+		{"c1/credentials.pem", "c1", pki.RoleController},
+	} {
+		actual := must(pki.LoadCredentials(f.resolvePath(expected.path)))
+		if actual.Name != expected.name || actual.Role != expected.role || !slices.Equal(actual.Controllers, []string{"127.0.0.1:18401"}) {
+			t.Errorf("name=%s role=%s controllers=%v, expected %+v and one address", actual.Name, actual.Role, actual.Controllers, expected)
+		}
+		if actual.ClusterID != root.ClusterID || !bytes.Equal(pki.EncodeRoots(actual.Roots), f.readFile("ca.pem")) {
+			t.Errorf("%s has cluster_id=%s or roots other than those of root-key.pem and ca.pem", expected.path, actual.ClusterID)
+		}
+	}
+}
+
+func TestClientStateLoads(t *testing.T) {
+	admin := must(client.Open(copyFixture(t).resolvePath("admin.pem"), client.Options{}))
+	defer admin.Close()
+	if index := admin.Index(); index <= firstIndexOfEpochOne {
+		t.Errorf("index=%d, expected that of a write in epoch 1", index)
+	}
+}

@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Usage: generate.sh OUTPUT_DIRECTORY, with holdfast on PATH and ports 9470, 18401 and 18402 free.
+# Writes the files of a throwaway cluster. Run it once for each new format version.
+set -euo pipefail
+mkdir "$1"
+output_directory=$(realpath "$1")
+source_directory=$(realpath "$(dirname "$0")")
+work_directory=$(mktemp -d)
+trap 'kill $(jobs -p) 2> /dev/null; rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+export HOLDFAST_IDENTITY=admin.pem
+
+start_controller() {
+  holdfast controller run --config c1/controller.yaml &
+  controller_pid=$!
+  until holdfast get services --linearizable > /dev/null 2>&1; do sleep 0.2; done
+}
+stop_process() { kill "$1" && wait "$1"; }
+create_token() { holdfast enrollment create "$@" -o json | sed -n 's/.*"token": *"\([^"]*\)".*/\1/p'; }
+
+holdfast cluster init --out . --member c1,east,127.0.0.1:18401
+start_controller
+holdfast apply -f "$source_directory/network.yaml" --request-id in-snapshot
+holdfast enroll --token "$(create_token --for scanner)" --out scanner.pem
+holdfast router init --token "$(create_token --for edge)" --out edge --address 127.0.0.1:18402
+create_token --key fleet > enrollment-token
+holdfast backup --out backup
+stop_process "$controller_pid"
+
+# A restore puts all writes so far in the snapshot, and starts cluster epoch 1.
+rm -r c1/data
+holdfast restore --config c1/controller.yaml -f backup --confirm
+start_controller
+holdfast router run --config edge/router.yaml &
+router_pid=$!
+printf 'kind: Service\nname: printer\n' | holdfast apply -f - --request-id in-log
+holdfast block stolen
+sleep 3
+stop_process "$router_pid"
+stop_process "$controller_pid"
+find . \( -name '*.lock' -o -name LOCK -o -type s \) -delete
+cp -r . "$output_directory"
