@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// MaxPathLength bounds the routers on a path, both ends included.
-	MaxPathLength = 16
+	// MaxPathLength bounds the routers on a path, both ends included. Routers refuse longer ones.
+	MaxPathLength = 8
 	// maxRecordCount bounds the memory that one ingress can hold, at about 350 MB.
 	maxRecordCount = 1 << 22
 )

@@ -67,8 +67,8 @@ func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
 
 // RouteExplanation is the runtime half of the answer to "can this identity dial this service?".
 type RouteExplanation struct {
-	// TerminatorCount counts announced terminators, and OnlineCount those that are also alive and allowed.
-	TerminatorCount, OnlineCount int
+	// OnlineCount counts the terminators that are alive and allowed.
+	OnlineCount int
 	// RouterCount is the number of live routers that the identity may use.
 	RouterCount int
 	// Path is an example from one of those routers. It is empty if Err is set.
@@ -82,7 +82,6 @@ func (g *Gateway) ExplainRoute(identity ids.Identity, service ids.Service) Route
 	state := g.authority.ReadState()
 	explanation := RouteExplanation{Err: apierror.New(apierror.Unavailable, "no router that the identity may use is online")}
 	for _, status := range g.network.ListTerminators(&state, service) {
-		explanation.TerminatorCount++
 		if status.Online && status.Allowed {
 			explanation.OnlineCount++
 		}
