@@ -185,7 +185,7 @@ func newLinkMessage(report *wirev1.LinkReport) *wirev1.RouterMessage {
 
 func (h handler) HandleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if !isCurrent {
-		h.links.LearnAddresses(config)
+		h.links.RecordAddresses(config)
 		return
 	}
 	h.credentials.TrustRoots(config.Roots)

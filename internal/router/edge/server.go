@@ -96,7 +96,7 @@ func (s *Server) newWelcomeLocked() *wirev1.EdgeMessage {
 	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: &wirev1.Welcome{Beacon: s.pool.Beacon(), Draining: s.draining}}}
 }
 
-func (s *Server) welcomeAllLocked() {
+func (s *Server) sendWelcomesLocked() {
 	welcome := s.newWelcomeLocked()
 	for current := range s.sessions {
 		current.SendMessage(welcome)
@@ -109,7 +109,7 @@ func (s *Server) SetDraining(draining bool) {
 	defer s.mutex.Unlock()
 	if s.draining != draining {
 		s.draining = draining
-		s.welcomeAllLocked()
+		s.sendWelcomesLocked()
 	}
 }
 
@@ -120,7 +120,7 @@ func (s *Server) Tick(now clock.Instant) {
 	defer s.mutex.Unlock()
 	if !s.hasBeacon && s.pool.Beacon() != nil {
 		s.hasBeacon = true
-		s.welcomeAllLocked()
+		s.sendWelcomesLocked()
 	}
 	if now < s.sweepAt {
 		return

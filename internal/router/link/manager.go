@@ -116,18 +116,18 @@ func (m *Manager) Configure(config *wirev1.RouterConfig) {
 			existing.conn.Close()
 		}
 	}
-	m.learnAddresses(config)
+	m.recordAddresses(config)
 }
 
-// LearnAddresses takes the peers' addresses from a configuration that is
+// RecordAddresses takes the peers' addresses from a configuration that is
 // otherwise outdated.
-func (m *Manager) LearnAddresses(config *wirev1.RouterConfig) {
+func (m *Manager) RecordAddresses(config *wirev1.RouterConfig) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.learnAddresses(config)
+	m.recordAddresses(config)
 }
 
-func (m *Manager) learnAddresses(config *wirev1.RouterConfig) {
+func (m *Manager) recordAddresses(config *wirev1.RouterConfig) {
 	for _, configured := range config.Peers {
 		id, address := ids.Router(configured.Id), configured.Address
 		known := m.peers[id]

@@ -87,7 +87,7 @@ func (t *Ingress) classifyCircuits(now clock.Instant) {
 		switch {
 		case circuit.state == stateDialing || t.urgent[sequence] != nil || isInOutage(circuit):
 		case !circuit.path.broken:
-			t.noteMissingBackup(now, circuit)
+			t.recordMissingBackup(now, circuit)
 		case now.Sub(circuit.activeAt) >= idleTime:
 			t.deferred[sequence] = circuit
 		default:
@@ -142,7 +142,7 @@ func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
 		t.scheduleWake(max(circuit.retryAt, now.Add(wakeGranularity)))
 	default:
 		delete(t.urgent, circuit.sequence)
-		t.noteMissingBackup(now, circuit)
+		t.recordMissingBackup(now, circuit)
 	}
 }
 

@@ -47,7 +47,7 @@ func (t *Ingress) queueReroute(now clock.Instant, circuit *ingressCircuit, keepP
 	t.scheduleWake(now)
 }
 
-func (t *Ingress) noteMissingBackup(now clock.Instant, circuit *ingressCircuit) {
+func (t *Ingress) recordMissingBackup(now clock.Instant, circuit *ingressCircuit) {
 	if !needsBackup(circuit) {
 		return
 	}
