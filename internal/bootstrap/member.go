@@ -22,9 +22,6 @@ type Member struct {
 	Region string
 	// Address is the HOST:PORT that peers, routers and clients connect to.
 	Address string
-	// ListenAddress defaults to Address if that is on loopback, and otherwise to
-	// its port on all interfaces.
-	ListenAddress string
 	// MetricsAddress is empty for no metrics listener.
 	MetricsAddress string
 }
@@ -58,14 +55,12 @@ func issueMember(root *pki.Root, id uint32, member Member, now time.Time) (*pki.
 	}, nil
 }
 
-// Config returns the member's config file, with relative paths.
+// Config returns the member's config file, with relative paths. The member listens
+// on Address if that is on loopback, and otherwise on its port on all interfaces.
 func (m Member) Config() nodeconfig.Controller {
-	node := nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data", ListenAddress: m.ListenAddress, MetricsAddress: m.MetricsAddress}
-	if node.ListenAddress == "" {
-		node.ListenAddress = m.Address
-		if host, port, _ := net.SplitHostPort(m.Address); !net.ParseIP(host).IsLoopback() {
-			node.ListenAddress = ":" + port
-		}
+	node := nodeconfig.Node{CredentialsFile: "credentials.pem", DataDirectory: "data", ListenAddress: m.Address, MetricsAddress: m.MetricsAddress}
+	if host, port, _ := net.SplitHostPort(m.Address); !net.ParseIP(host).IsLoopback() {
+		node.ListenAddress = ":" + port
 	}
 	if node.ListenAddress != m.Address {
 		node.AdvertiseAddress = m.Address

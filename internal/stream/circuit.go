@@ -46,11 +46,10 @@ type Circuit interface {
 // concurrent use, and do nothing once the circuit is closed. The caller must
 // hold no lock that the Circuit's methods take.
 type Attachment struct {
-	conn       *Conn
-	circuit    Circuit
-	older      *Attachment
-	generation uint32
-	detached   bool
+	conn     *Conn
+	circuit  Circuit
+	older    *Attachment
+	detached bool
 }
 
 // HandleSegment applies a segment, and does not retain it. It reports whether
@@ -142,7 +141,7 @@ func (c *Conn) scheduleResumption() clock.Instant {
 	return now.Add(time.Duration(random % uint64(min(idleTime, maxResumeDelay))))
 }
 
-// addAttachment makes circuit the newest one, at c.generation.
+// addAttachment makes circuit the newest one.
 func (c *Conn) addAttachment(circuit Circuit) *Attachment {
 	count := 0
 	var oldestUnused *Attachment
@@ -155,7 +154,7 @@ func (c *Conn) addAttachment(circuit Circuit) *Attachment {
 	if count >= maxAttachments {
 		c.closeAttachment(oldestUnused, errSuperseded)
 	}
-	c.attachments = &Attachment{conn: c, circuit: circuit, older: c.attachments, generation: c.generation}
+	c.attachments = &Attachment{conn: c, circuit: circuit, older: c.attachments}
 	return c.attachments
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"iter"
-	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
@@ -214,7 +213,6 @@ func (s *Snapshot) Count(kind apiv1.Kind) int {
 
 // ListOptions selects a page of names. The zero value selects all.
 type ListOptions struct {
-	Prefix string
 	// After is the last name of the previous page.
 	After string
 	Limit int
@@ -226,10 +224,7 @@ func (s *Snapshot) List(kind apiv1.Kind, options ListOptions) (objects []*apiv1.
 		return nil, false
 	}
 	table := s.findTable(kind)
-	table.nameIndex().Ascend(max(options.Prefix, options.After+"\x00"), table.findName, func(id uint32) bool {
-		if !strings.HasPrefix(table.findName(id), options.Prefix) {
-			return false
-		}
+	table.nameIndex().Ascend(options.After+"\x00", table.findName, func(id uint32) bool {
 		if more = options.Limit > 0 && len(objects) == options.Limit; !more {
 			objects = append(objects, table.findObject(id))
 		}

@@ -239,11 +239,11 @@ func TestListPaginates(t *testing.T) {
 	f := newWarehouse(t)
 	f.apply(Put(&apiv1.Identity{Name: "s"}, &apiv1.Identity{Name: "s-2"}, &apiv1.Identity{Name: "s-1"}, &apiv1.Identity{Name: "t"}))
 	for options, expected := range map[ListOptions]string{
-		{Limit: 2}:                            "admin host true",
-		{Prefix: "s", Limit: 2}:               "s s-1 true",
-		{Prefix: "s", After: "s-1", Limit: 2}: "s-2 scanner false",
-		{Prefix: "s-", After: "admin"}:        "s-1 s-2 false",
-		{Prefix: "s", After: "t"}:             " false",
+		{Limit: 2}:               "admin host true",
+		{After: "r", Limit: 2}:   "s s-1 true",
+		{After: "s-1", Limit: 3}: "s-2 scanner t false",
+		{After: "s"}:             "s-1 s-2 scanner t false",
+		{After: "t"}:             " false",
 	} {
 		objects, more := f.List(identityKind, options)
 		if page := fmt.Sprint(joinNames(objects), " ", more); page != expected {

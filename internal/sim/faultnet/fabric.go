@@ -39,7 +39,7 @@ const (
 	// Cut drops the packets between Nodes and Peers. Connections survive it as
 	// in TCP, and new dials hang.
 	Cut Kind = iota + 1
-	// Degrade adds Delay, Jitter and Loss between Nodes and Peers.
+	// Degrade adds Delay and Loss between Nodes and Peers.
 	Degrade
 	// Pause blocks the reads, writes and dials of Nodes.
 	Pause
@@ -64,8 +64,8 @@ type Fault struct {
 	OneWay bool
 	// FlapPeriod, if set, makes the fault active only in the first half of each period.
 	FlapPeriod time.Duration
-	// Delay is one way, and Jitter is a uniform addition to it.
-	Delay, Jitter time.Duration
+	// Delay is one way.
+	Delay time.Duration
 	// Loss is the probability that a packet needs a retransmission.
 	Loss float64
 }

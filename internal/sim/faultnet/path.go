@@ -39,7 +39,6 @@ func (f *Fabric) getPath(current *phase, from, to NodeID) path {
 			result.blocked = true
 		case fault.Kind == Degrade && fault.coversPath(from, to):
 			result.delay += fault.Delay
-			result.jitter += fault.Jitter
 			result.loss = 1 - (1-result.loss)*(1-fault.Loss)
 		}
 	}
