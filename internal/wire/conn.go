@@ -22,6 +22,9 @@ const headerSize = 5
 // maxPooledSize bounds the buffers that are kept for reuse.
 const maxPooledSize = 8 << 20
 
+// maxDelayedSize is one TLS record. A longer queue gains nothing by waiting.
+const maxDelayedSize = 16 << 10
+
 var (
 	// ErrQueueFull means that the frame was dropped and the connection is still usable.
 	ErrQueueFull = errors.New("send queue is full")
@@ -66,6 +69,9 @@ type Conn struct {
 	flushing bool
 	draining bool
 	closed   bool
+	// flushAt is 0 unless flushTimer is armed for delayed frames.
+	flushAt    clock.Instant
+	flushTimer *time.Timer
 }
 
 // NewConn takes ownership of transport, whose handshake is complete.
@@ -114,13 +120,19 @@ func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.lastReceive
 
 // Send queues one frame whose payload is a copy of parts, concatenated.
 func (c *Conn) Send(frameType FrameType, parts ...[]byte) error {
+	return c.SendWithin(0, frameType, parts...)
+}
+
+// SendWithin is like Send, but the frame waits up to maxDelay for a later frame,
+// so that both share one write and one packet. Frames keep their order.
+func (c *Conn) SendWithin(maxDelay time.Duration, frameType FrameType, parts ...[]byte) error {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	payload, err := c.reserveFrame(frameType, size, c.limits.MaxQueueSize)
+	payload, err := c.reserveFrame(frameType, size, c.limits.MaxQueueSize, maxDelay)
 	if err != nil {
 		return err
 	}
@@ -132,10 +144,13 @@ func (c *Conn) Send(frameType FrameType, parts ...[]byte) error {
 
 // SendMessage queues message as a FrameMessage. Signaling must not be lost
 // unnoticed, so ErrQueueFull also closes the connection.
-func (c *Conn) SendMessage(message Message) error {
+func (c *Conn) SendMessage(message Message) error { return c.SendMessageWithin(0, message) }
+
+// SendMessageWithin is like SendMessage, with the maxDelay of SendWithin.
+func (c *Conn) SendMessageWithin(maxDelay time.Duration, message Message) error {
 	size := message.SizeVT()
 	c.mutex.Lock()
-	payload, err := c.reserveFrame(FrameMessage, size, 2*c.limits.MaxQueueSize)
+	payload, err := c.reserveFrame(FrameMessage, size, 2*c.limits.MaxQueueSize, maxDelay)
 	if err == nil {
 		_, err = message.MarshalToSizedBufferVT(payload)
 	}
@@ -158,7 +173,7 @@ func (c *Conn) QueueSize() int {
 
 // reserveFrame appends a frame header and returns the space for its payload.
 // The caller holds mutex until it has filled that space.
-func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int) ([]byte, error) {
+func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int, maxDelay time.Duration) ([]byte, error) {
 	if c.closed || c.draining {
 		return nil, net.ErrClosed
 	}
@@ -175,11 +190,41 @@ func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int) ([]byte, 
 	}
 	queue = append(binary.BigEndian.AppendUint32(queue, uint32(size)), byte(frameType))
 	*c.queue = queue[:len(queue)+size]
-	if !c.flushing {
+	if maxDelay > 0 && len(*c.queue) < maxDelayedSize {
+		c.scheduleFlush(maxDelay)
+	} else {
+		c.startFlush()
+	}
+	return (*c.queue)[len(queue):], nil
+}
+
+// startFlush and scheduleFlush require mutex.
+func (c *Conn) startFlush() {
+	if c.flushAt != 0 {
+		c.flushAt = 0
+		c.flushTimer.Stop()
+	}
+	if !c.flushing && c.queue != nil {
 		c.flushing = true
 		go c.flushQueue()
 	}
-	return (*c.queue)[len(queue):], nil
+}
+
+func (c *Conn) scheduleFlush(delay time.Duration) {
+	deadline := clock.ReadProcessClock().Add(delay)
+	if c.flushing || c.flushAt != 0 && c.flushAt <= deadline {
+		return
+	}
+	c.flushAt = deadline
+	if c.flushTimer != nil {
+		c.flushTimer.Reset(delay)
+		return
+	}
+	c.flushTimer = time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.startFlush()
+	})
 }
 
 // growStack makes a new goroutine's stack grow once while it is shallow.
@@ -218,6 +263,7 @@ func (c *Conn) flushQueue() {
 func (c *Conn) CloseAfterFlush(timeout time.Duration) {
 	c.mutex.Lock()
 	c.draining = true
+	c.startFlush()
 	flushing := c.flushing
 	c.mutex.Unlock()
 	if flushing {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -104,4 +105,36 @@ func FuzzReadFrame(f *testing.F) {
 			t.Errorf("frames encode to %x, which is not a prefix of %x", encoded, input)
 		}
 	})
+}
+
+func TestDelayedFrame(t *testing.T) {
+	const maxDelay = time.Second
+	for _, testCase := range []struct {
+		name          string
+		trigger       func(sender *Conn) error
+		expectedDelay time.Duration
+	}{
+		{"leaves alone at its deadline", func(*Conn) error { return nil }, maxDelay},
+		{"leaves ahead of an immediate frame", func(sender *Conn) error { return sender.Send(FrameSegment) }, 0},
+		{"leaves at an earlier deadline", func(sender *Conn) error { return sender.SendWithin(maxDelay/2, FrameSegment) }, maxDelay / 2},
+		{"ignores a later deadline", func(sender *Conn) error { return sender.SendWithin(2*maxDelay, FrameSegment) }, maxDelay},
+		{"leaves with a full record", func(sender *Conn) error {
+			return sender.SendWithin(maxDelay, FrameSegment, make([]byte, maxDelayedSize))
+		}, 0},
+		{"leaves before a close", func(sender *Conn) error { sender.CloseAfterFlush(2 * maxDelay); return nil }, 0},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				sender, receiver := newPipe(t, Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
+				start := time.Now()
+				if err := errors.Join(sender.SendWithin(maxDelay, FrameSegment, []byte("first")), testCase.trigger(sender)); err != nil {
+					t.Fatal(err)
+				}
+				_, payload, err := receiver.ReadFrame()
+				if delay := time.Since(start); err != nil || string(payload) != "first" || delay != testCase.expectedDelay {
+					t.Errorf("payload=%q delay=%s error=%v, expected the first frame after %s", payload, delay, err, testCase.expectedDelay)
+				}
+			})
+		})
+	}
 }

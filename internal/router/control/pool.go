@@ -94,8 +94,12 @@ func (p *Pool) sendLocked(target *session, message *wirev1.RouterMessage, reques
 			target.calls = append(target.calls, message.RequestId)
 		}
 	}
+	var maxDelay time.Duration
+	if message.GetRelease() != nil || message.GetHeartbeat() != nil {
+		maxDelay = maxBackgroundDelay
+	}
 	// An error closes the connection, which fails its requests.
-	_ = target.conn.SendMessage(message)
+	_ = target.conn.SendMessageWithin(maxDelay, message)
 }
 
 // Broadcast sends message to every connected controller.
@@ -140,7 +144,7 @@ func (p *Pool) Tick(now clock.Instant) {
 	}
 	p.mutex.Unlock()
 	for _, current := range due {
-		_ = current.conn.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.options.Handler.NewHeartbeat()}})
+		p.Send(current.id, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.options.Handler.NewHeartbeat()}}, nil)
 	}
 	for _, request := range expired {
 		request.handle(nil)

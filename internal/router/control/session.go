@@ -17,6 +17,8 @@ const (
 	silenceTimeout    = 1500 * time.Millisecond
 	closeTimeout      = 5 * time.Second
 	heartbeatInterval = time.Second
+	// maxBackgroundDelay is how long a release or heartbeat waits to share a request's packet.
+	maxBackgroundDelay = 500 * time.Millisecond
 	// freshAge is five missed lease renewals.
 	freshAge = 5 * time.Second
 	// currentAge is well below freshAge. When quorum is lost the survivors turn

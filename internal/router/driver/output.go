@@ -33,6 +33,13 @@ func (o output) SendFrame(path route.Path, frame ownership.Frame) bool {
 	if frame.Kind.WatchesPath() {
 		flags |= link.FlagWatch
 	}
+	if frame.Kind.IsBackground() {
+		flags |= link.FlagBackground
+	}
+	if frame.Kind == ownership.KindAck {
+		// The host's first segment usually follows.
+		flags |= link.FlagMore
+	}
 	return o.options.Links.Send(path, flags, header, frame.Payload)
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/route"
@@ -17,7 +18,29 @@ const (
 	FlagWatch
 	// flagNotice marks a body that holds the router to which the source lost its link.
 	flagNotice
+	// FlagBackground lets the frame wait at each router for the link's next
+	// frame or heartbeat, so that it costs no packet of its own.
+	FlagBackground
+	// FlagMore says that another frame for the same path is likely to follow at
+	// once. The frame waits briefly for it, at its source only.
+	FlagMore
 )
+
+const (
+	// MaxBackgroundDelay is the longest wait of a background frame at one router.
+	MaxBackgroundDelay = 300 * time.Millisecond
+	maxMoreDelay       = 5 * time.Millisecond
+)
+
+func (f Flags) computeMaxDelay() time.Duration {
+	switch {
+	case f&FlagBackground != 0:
+		return MaxBackgroundDelay
+	case f&FlagMore != 0:
+		return maxMoreDelay
+	}
+	return 0
+}
 
 // Send sends header and payload along path, which starts at this router and
 // has at least one link. It returns false if the first link is down. It takes
@@ -28,7 +51,7 @@ func (m *Manager) Send(path route.Path, flags Flags, header, payload []byte) boo
 		return false
 	}
 	var buffer [1 + route.MaxEncodedSize]byte
-	next.send(path.Append(append(buffer[:0], byte(flags))), header, payload)
+	next.send(flags, path.Append(append(buffer[:0], byte(flags&^FlagMore))), header, payload)
 	return next.up.Load()
 }
 
@@ -67,7 +90,7 @@ func (m *Manager) forward(flags Flags, prefix route.Path, nextHop ids.Router, fr
 		if flags&FlagWatch != 0 {
 			next.addWatcher(prefix)
 		}
-		next.send(frame)
+		next.send(flags, frame)
 		m.forwardedCount.Add(1)
 	}
 	if flags&FlagReport != 0 && (next == nil || !next.up.Load()) {

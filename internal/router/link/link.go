@@ -39,7 +39,7 @@ type link struct {
 	peer ids.Router
 	conn *wire.Conn
 	up   atomic.Bool
-	// used says that a frame was sent since the last tick.
+	// used says that a frame, other than a background one, was sent since the last tick.
 	used atomic.Bool
 
 	// These fields are guarded by Manager.mutex.
@@ -132,12 +132,12 @@ func (l *link) describe() *wirev1.LinkState {
 	}
 }
 
-func (l *link) send(parts ...[]byte) {
-	if !l.used.Load() {
+func (l *link) send(flags Flags, parts ...[]byte) {
+	if flags&FlagBackground == 0 && !l.used.Load() {
 		l.used.Store(true)
 	}
 	// A full queue drops the frame, and the stream's endpoints retransmit.
-	_ = l.conn.Send(wire.FrameRouted, parts...)
+	_ = l.conn.SendWithin(flags.computeMaxDelay(), wire.FrameRouted, parts...)
 }
 
 func (l *link) addWatcher(prefix route.Path) {

@@ -129,6 +129,8 @@ func (t *Egress) HandleFrame(now clock.Instant, path route.Path, frame Frame) {
 	switch frame.Kind {
 	case KindProbe:
 		t.output.SendFrame(path.Reverse(), frame.reply(KindProbeAck, nil))
+	case KindWatch:
+		t.output.SendFrame(path.Reverse(), frame.reply(KindWatchAck, nil))
 	case KindCheck:
 		t.handleCheck(now, path, frame)
 	case KindInventory:

@@ -26,6 +26,8 @@ const (
 	KindCheck
 	// KindInventory lists the ingress's circuits in a range of sequences.
 	KindInventory
+	// KindWatch is a KindProbe that no circuit waits for.
+	KindWatch
 )
 
 // Kinds that travel from the egress to the ingress.
@@ -44,6 +46,8 @@ const (
 	KindMismatch
 	// KindMissing lists established circuits of an inventory that the egress lacks.
 	KindMissing
+	// KindWatchAck repeats the nonce of a KindWatch.
+	KindWatchAck
 )
 
 const firstReturnKind Kind = 64
@@ -54,8 +58,11 @@ func (k Kind) IsReturn() bool { return k >= firstReturnKind }
 // WatchesPath reports whether transit routers should tell the sender when a
 // link of this frame's path fails later.
 func (k Kind) WatchesPath() bool {
-	return k == KindOpen || k == KindSwitch || k == KindCheck || k == KindProbe
+	return k == KindOpen || k == KindSwitch || k == KindCheck || k == KindProbe || k == KindWatch
 }
+
+// IsBackground reports whether routers may delay the frame to save a packet.
+func (k Kind) IsBackground() bool { return k == KindCheck || k == KindWatch || k == KindWatchAck }
 
 // HeaderSize is the size of an encoded frame without its ticket and payload.
 const HeaderSize = 31

@@ -209,7 +209,7 @@ func (t *Ingress) HandleFrame(now clock.Instant, arrival route.Path, frame Frame
 		return
 	}
 	switch frame.Kind {
-	case KindProbeAck:
+	case KindProbeAck, KindWatchAck:
 		t.handleProbeAck(now, path, frame.Sequence)
 	case KindMismatch:
 		t.sendInventory(now, path)

@@ -127,7 +127,7 @@ func (t *Ingress) watchBackups(now clock.Instant) {
 		path := t.unwatched[0]
 		t.unwatched[0], t.unwatched, path.watchAt = nil, t.unwatched[1:], 0
 		if path.referenceCount > 0 && !path.watched {
-			t.probePath(now, path)
+			t.sendProbe(now, path, KindWatch)
 		}
 	}
 }
@@ -215,9 +215,11 @@ func (t *Ingress) HandleStall(now clock.Instant, device *Device, channel uint64)
 	}
 }
 
-// probePath sends a probe unless one was sent recently. A path that answers
-// none of its probes in time is broken.
-func (t *Ingress) probePath(now clock.Instant, path *pathState) {
+func (t *Ingress) probePath(now clock.Instant, path *pathState) { t.sendProbe(now, path, KindProbe) }
+
+// sendProbe sends a KindProbe or KindWatch, unless one was sent recently. A path
+// that answers none of its probes in time is broken.
+func (t *Ingress) sendProbe(now clock.Instant, path *pathState, kind Kind) {
 	if path.probedAt != 0 && now.Sub(path.probedAt) < probeInterval {
 		return
 	}
@@ -230,7 +232,7 @@ func (t *Ingress) probePath(now clock.Instant, path *pathState) {
 		t.probing = append(t.probing, path)
 	}
 	t.lastNonce++
-	t.sendFrame(now, path, Frame{Kind: KindProbe, Incarnation: t.incarnation, Sequence: t.lastNonce})
+	t.sendFrame(now, path, Frame{Kind: kind, Incarnation: t.incarnation, Sequence: t.lastNonce})
 }
 
 // superviseProbes repeats unanswered probes, and gives up at their deadline.

@@ -167,8 +167,12 @@ func (t *Ingress) acceptReroute(now clock.Instant, request *rerouteRequest, seal
 	// probe decides, and a backup that turns out broken is replaced soon.
 	circuit.repair.topologyVersion = ^circuit.owner.state.TopologyVersion
 	for _, path := range offer.paths {
-		if path != circuit.path && (path.broken || !path.watched) {
+		switch {
+		case path == circuit.path:
+		case path.broken || !path.watched && !request.keepPath:
 			t.probePath(now, path)
+		case !path.watched:
+			t.sendProbe(now, path, KindWatch)
 		}
 	}
 	t.repairCircuit(now, circuit)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	routerlink "github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
 	"github.com/wirrin-logistics/holdfast/internal/router/route"
 )
@@ -65,11 +66,18 @@ func (w *world) sendPacket(moving packet, index int) bool {
 		}
 	}
 	if next.dropCount == 0 && (w.now >= w.faultEnd || !w.drawChance(w.dropRate)) {
-		next.send(func() {
-			if next.dropCount == 0 {
-				w.sendPacket(moving, index+1)
-			}
-		})
+		transmit := func() {
+			next.send(func() {
+				if next.dropCount == 0 {
+					w.sendPacket(moving, index+1)
+				}
+			})
+		}
+		if moving.kind.IsBackground() {
+			w.schedule(w.drawDuration(routerlink.MaxBackgroundDelay), transmit)
+		} else {
+			transmit()
+		}
 	}
 	return next.downCount == 0
 }
