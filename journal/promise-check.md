@@ -9,7 +9,7 @@ the manual, and uses only the binary, the SDK and the API. `docs/guarantees.md` 
   indexes give the log's order, so every read has exactly one correct value, and no linearizability search is needed.
 - Thirteen kinds of fault episode are drawn from a seed. The hardest commits writes on three controllers, kills them, and starts one with an
   old disk beside the two that lack those writes.
-- There are 20 checks. Each fails on at least one doctored history, and reports `not_run` on an empty one.
+- There are 21 checks. Each fails on at least one doctored history, and reports `not_run` on an empty one.
 - Two defects planted in a copy of the product were both caught. A doubled login limit failed P4 (seed 3). Ignoring disk witnesses failed P1
   and P2 (seed 34). Seeds 2 and 3 missed the second, because they drew an empty disk: one short seed is not enough.
 
@@ -61,3 +61,9 @@ The verdicts are model-labelled, by a model that had not written the changes.
 | da43c4c: `region-loss` does not require F2 | Weaker, with no recorded reason. F2 violations still fail the run, and five other scenarios require F2. Whether takeover completes when routers die with the owners is no longer required anywhere that I found. Not rerun. |
 | The consensus simulation restores a sole voter's disk only if a router is a witness | Acceptable: no witness is reachable, which is a stated limit. The condition tests the Raft ID's generation, so it seems to exclude later copies from that member too. Runs in which routers keep counters still cover those. |
 | The same simulation keeps five voters when only wall clocks know the time | A real exception to "a step on one node is harmless", not a test error. It is now listed in the guarantees. |
+| be22949: timeouts and the restart allowance exclude periods in which the test process got no CPU | Weaker as written: the excluded time had no bound and was not reported, so nodes that spin would have extended their own deadlines. The values are unchanged, and lease limits and token lifetimes still use real time. The test now logs the excluded time, and fails a run that excludes more than half. Under `-race` on two shared cores it excluded 12 of 55 s. A single deadline can still stretch. |
+| 5134df0: Porcupine gets only the first read to end and the last to start, for each value | As strict. Any other read ends no earlier than the first and starts no later than the second, so it meets the one interval in which the value is current. Verdicts with and without the reduction were equal on 20,000 random histories, 7,662 of them illegal. |
+| 2699bd6: the control connection is throttled instead of blocked, under 70 MiB instead of 47 | As strict within noise. With the send queue check removed from `selectTarget`, the old test failed 10 of 10 runs and the new one 9 of 10. In two earlier runs each failed once: the congestion check hides the defect when the sender is slow. |
+| 2699bd6: the shutdown test writes one byte more than the window | Stricter, since the write must now succeed. It failed 5 of 5 runs when `Shutdown` ignored a reset, and 5 of 5 when it did not wait. |
+| 2699bd6: random pings no longer ask for a keepalive of 1 to 3 ms | The old test was wrong: the router may close such a connection. The random sequence is otherwise the same. Those three values reach only one comparison in the router's sweep. |
+| 2699bd6: `make test` runs two packages at once | No limit or workload changed, but the tests meet less incidental load. `-count 1` is stricter than cached results. |

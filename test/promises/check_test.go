@@ -36,6 +36,7 @@ var checks = []struct {
 	{"stream survival", verifyStreamSurvival},
 	{checkRecovery, nil},
 	{checkConvergence, nil},
+	{"scheduling", verifyScheduling},
 }
 
 const (
@@ -66,6 +67,15 @@ func (v *verdict) computeStatus() string {
 		return statusNotRun
 	default:
 		return statusPass
+	}
+}
+
+// verifyScheduling bounds the time that timeouts and latencies exclude. Otherwise
+// nodes that starve the test process of CPU would extend their own deadlines.
+func verifyScheduling(h *history, v *verdict) {
+	if h.Duration > 0 {
+		excluded := h.measureExcludedTime()
+		v.require(excluded <= h.Duration/2, "the run is void: excluded_time=%s exceeds half of duration=%s", excluded, h.Duration)
 	}
 }
 

@@ -18,7 +18,8 @@ func newCall(startSeconds float64, client, code string, index uint64) call {
 func newValidHistory() *history {
 	first, second := [registerCount][2]string{{"a", "a"}}, [registerCount][2]string{{"b", "b"}}
 	h := &history{
-		Limit: 10 * time.Second,
+		Limit:    10 * time.Second,
+		Duration: 80 * time.Second,
 		Writes: []write{
 			{ID: "a", Attempts: []attempt{{call: newCall(1, "writer", codeOK, 5), Applied: true}, {call: newCall(2, "writer", codeOK, 5), Applied: true}}},
 			{ID: "b", Attempts: []attempt{{call: newCall(3, "writer", codeOutcomeUnknown, 0)}, {call: newCall(4, "writer", codeOK, 7), Resolve: true, Applied: true}}},
@@ -115,6 +116,7 @@ var doctoredCases = []struct {
 	{"stream survival", "reset without cause", func(h *history) { h.Streams[0].Code = codeReset }},
 	{checkRecovery, "recovery fails", func(h *history) { h.Expectations[1].Met = false }},
 	{checkConvergence, "member does not rejoin", func(h *history) { h.Expectations[2].Met = false }},
+	{"scheduling", "most of the run is excluded", func(h *history) { h.SchedulingDelays = []interval{newInterval(0, 41)} }},
 }
 
 func TestChecksNeedEventsToPass(t *testing.T) {

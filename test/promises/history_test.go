@@ -139,7 +139,9 @@ type expectation struct {
 // history is all that the clients of one run sent and received, and the faults that were injected.
 type history struct {
 	// Limit is both session_ttl and max_isolation.
-	Limit       time.Duration
+	Limit time.Duration
+	// Duration is the length of the run.
+	Duration    time.Duration
 	Writes      []write
 	Reads       []read
 	Logins      []login
@@ -224,6 +226,10 @@ func (h *history) measureLatency(span interval) time.Duration {
 		latency -= max(0, min(span.End, delay.End)-max(span.Start, delay.Start))
 	}
 	return latency
+}
+
+func (h *history) measureExcludedTime() time.Duration {
+	return h.Duration - h.measureLatency(interval{0, h.Duration})
 }
 
 // addRunningTime returns the time at which duration has passed since start, not counting scheduling delays.

@@ -117,6 +117,8 @@ func (c *cluster) checkNoCircuits() error {
 func (c *cluster) reportVerdicts() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.Duration = c.readClock()
+	c.t.Logf("duration=%s excluded_time=%s", c.Duration, c.measureExcludedTime())
 	if *outputDirectory != "" {
 		content, err := json.Marshal(&c.history)
 		c.requireNoError(err)
