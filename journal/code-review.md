@@ -43,5 +43,6 @@ Each target ran for 20 s on 4 cores of a busy machine. In the first pass some sp
 These come from reading and have no test. [docs/security.md](../docs/security.md) lists them for operators.
 
 - A listener refuses new connections while 4,096 handshakes are pending. Evicting the oldest instead could let none finish in a reconnection storm.
+  Later the last 1,024 were reserved for sources with fewer than 4 pending, so one address can no longer exclude the rest.
 - A transit router checks only the previous hop, so a compromised router can forge a link failure notice for a path that it is not on.
 - Backup, status and explain work at any lease age, so they answer an admin whose removal that controller has not heard of.

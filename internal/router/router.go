@@ -47,8 +47,6 @@ type Options struct {
 
 // Stats is a router's current state.
 type Stats struct {
-	// CircuitsByOwner counts the routed circuits that start at this router.
-	CircuitsByOwner  map[ids.Controller]int
 	IngressCircuits  int
 	EgressCircuits   int
 	LinksUp          int
@@ -145,7 +143,7 @@ func (r *Router) Address() string { return r.address }
 // Stats returns the current state.
 func (r *Router) Stats() Stats {
 	stats := Stats{
-		CircuitsByOwner: r.circuits.CountByOwner(), LinksUp: r.links.CountUp(), ForwardedFrames: r.links.ForwardedCount(),
+		LinksUp: r.links.CountUp(), ForwardedFrames: r.links.ForwardedCount(),
 		ControllersReady: len(r.pool.ListControllers(clock.ReadProcessClock(), nil)), Devices: r.devices.Len(),
 	}
 	stats.IngressCircuits, stats.EgressCircuits = r.circuits.CountCircuits()

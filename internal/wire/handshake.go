@@ -7,12 +7,7 @@ import (
 	"fmt"
 	"net"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
-
-// maxPendingHandshakes bounds the memory that unauthenticated peers can hold.
-const maxPendingHandshakes = 4096
 
 // DialTLS connects to address and completes the handshake within HandshakeTimeout.
 func DialTLS(ctx context.Context, network Network, address string, config *tls.Config) (*tls.Conn, error) {
@@ -35,7 +30,7 @@ func DialTLS(ctx context.Context, network Network, address string, config *tls.C
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	pending := semaphore.NewWeighted(maxPendingHandshakes)
+	var pending handshakeLimiter
 	for {
 		transport, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -46,12 +41,13 @@ func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn))
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		if !pending.TryAcquire(1) {
+		source := parseSource(transport.RemoteAddr())
+		if !pending.tryAcquire(source) {
 			_ = transport.Close()
 			continue
 		}
 		go func() {
-			defer pending.Release(1)
+			defer pending.release(source)
 			handshakeContext, cancelHandshake := context.WithTimeout(ctx, HandshakeTimeout)
 			defer cancelHandshake()
 			conn := tls.Server(transport, config)

@@ -210,9 +210,3 @@ func (d *Driver) CountCircuits() (ingressCount, egressCount int) {
 	d.useEgress(func() { egressCount = d.egress.Len() })
 	return ingressCount, egressCount
 }
-
-// CountByOwner returns the number of circuits that start here, by owner.
-func (d *Driver) CountByOwner() (counts map[ids.Controller]int) {
-	d.useIngress(func(clock.Instant) { counts = d.ingress.CountByOwner() })
-	return counts
-}

@@ -247,17 +247,6 @@ func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit,
 	}
 }
 
-// CountByOwner returns the number of routed circuits of each owner.
-func (t *Ingress) CountByOwner() map[ids.Controller]int {
-	counts := map[ids.Controller]int{}
-	for _, owner := range t.owners {
-		if owner.circuitCount > 0 {
-			counts[owner.id] = owner.circuitCount
-		}
-	}
-	return counts
-}
-
 // Len returns the number of circuits, including those that are being dialed.
 func (t *Ingress) Len() int { return len(t.circuits) }
 
