@@ -17,7 +17,7 @@ builds:
 
 archives:
   - formats: [tar.gz]
-    files: [LICENSE, docs/*.md, deploy/systemd/*]
+    files: [LICENSE, docs/*.md, deploy/systemd/*, deploy/prometheus/alerts.yaml, deploy/grafana/*]
 
 nfpms:
   - formats: [deb, rpm]
@@ -31,6 +31,8 @@ nfpms:
       - {src: deploy/systemd/*, dst: /usr/lib/systemd/system/}
       - {dst: /etc/holdfast, type: dir}
       - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
+      - {src: deploy/prometheus/alerts.yaml, dst: /usr/share/holdfast/alerts.yaml}
+      - {src: deploy/grafana/holdfast.json, dst: /usr/share/holdfast/dashboard.json}
       - {src: LICENSE, dst: /usr/share/doc/holdfast/copyright}
       - {src: out/completions/holdfast.bash, dst: /usr/share/bash-completion/completions/holdfast}
       - {src: out/completions/holdfast.fish, dst: /usr/share/fish/vendor_completions.d/holdfast.fish}

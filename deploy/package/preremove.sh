@@ -5,4 +5,5 @@ set -e
 if [ -d /run/systemd/system ] && { [ "$1" = remove ] || [ "$1" = 0 ]; }; then
 	systemctl disable --now holdfast-controller.service holdfast-router.service
 	systemctl stop 'holdfast-tunnel@*.service'
+	systemctl disable holdfast-tunnel@.service
 fi

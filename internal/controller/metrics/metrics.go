@@ -47,6 +47,10 @@ func New(sources Sources) *Registry {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
 		}, []string{"procedure"}),
 	}
+	// rate() misses the first increment of a series that does not start at 0.
+	for _, code := range []apierror.Code{0, apierror.NoQuorum, apierror.OutcomeUnknown} {
+		r.apiRequests.WithLabelValues("Apply", formatCode(code))
+	}
 	r.registry.MustRegister(r.apiRequests, r.apiDurations, collector{sources},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return r
