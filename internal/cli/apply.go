@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/client"
-	"github.com/wirrin-logistics/holdfast/internal/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -138,82 +136,4 @@ func (a *application) newResolveCommand() *cobra.Command {
 			})
 		}),
 	}
-}
-
-func (a *application) newDiffCommand() *cobra.Command {
-	var (
-		paths               []string
-		prune, failOnChange bool
-	)
-	command := &cobra.Command{
-		Use: "diff -f FILE", Short: "Show what apply would change", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
-			transaction, err := a.readManifests(paths)
-			if err != nil {
-				return err
-			}
-			transaction.Prune = prune
-			response, err := api.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction, DryRun: true})
-			if err != nil {
-				return err
-			}
-			changes := response.Result.GetChanges()
-			if a.format == output.Table {
-				err = manifest.WriteDiff(a.stdout, changes)
-			} else {
-				err = a.writeResult(newListing(response.Index, changes, nil), nil)
-			}
-			if err == nil && failOnChange && len(changes) > 0 {
-				return fmt.Errorf("%d objects differ", len(changes))
-			}
-			return err
-		}),
-	}
-	addManifestFlag(command, &paths)
-	command.Flags().BoolVar(&prune, "prune", false, "include the deletions of apply --prune")
-	command.Flags().BoolVar(&failOnChange, "exit-code", false, "exit with 1 if anything differs")
-	return command
-}
-
-func (a *application) newValidateCommand() *cobra.Command {
-	var paths []string
-	command := &cobra.Command{
-		Use: "validate -f FILE", Short: "Check configuration files and their assertions offline", Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			transaction, err := a.readManifests(paths)
-			if err != nil {
-				return err
-			}
-			if err := manifest.Check(transaction); err != nil {
-				return asUsageError(err)
-			}
-			counts := map[string]int{"object_count": len(transaction.Puts), "assertion_count": len(transaction.Assertions)}
-			return a.writeSummary(counts, "%d objects are valid and %d assertions hold.", len(transaction.Puts), len(transaction.Assertions))
-		},
-	}
-	addManifestFlag(command, &paths)
-	return command
-}
-
-func (a *application) newExportCommand() *cobra.Command {
-	request := &apiv1.ListRequest{Kinds: manifest.ExportedKinds}
-	command := &cobra.Command{
-		Use: "export", Short: "Print the configuration as a file that apply accepts", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
-			response, err := api.List(ctx, request)
-			if err != nil {
-				return err
-			}
-			if a.format != output.JSON {
-				return manifest.Export(a.stdout, response.Objects)
-			}
-			var documents bytes.Buffer
-			if err := manifest.Export(&documents, response.Objects); err != nil {
-				return err
-			}
-			return output.WriteYAMLAsJSON(a.stdout, &documents)
-		}),
-	}
-	addLinearizableFlag(command, &request.Linearizable)
-	return command
 }

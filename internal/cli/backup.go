@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
@@ -81,7 +80,7 @@ func (a *application) newRestoreCommand() *cobra.Command {
 			})
 		},
 	}
-	command.Flags().StringVarP(&path, "file", "f", "", "backup `FILE`")
+	command.Flags().StringVarP(&path, "file", "f", "", "backup `FILE`, or - for standard input")
 	_ = command.MarkFlagRequired("file")
 	addRequiredString(command, &configFile, "config", "config `FILE` of a controller whose data directory is empty")
 	command.Flags().Uint64Var(&lastEpoch, "last-epoch", 0, "the greatest cluster `EPOCH` so far, if a recovery or restore followed the backup")
@@ -90,9 +89,9 @@ func (a *application) newRestoreCommand() *cobra.Command {
 }
 
 func (a *application) processBackup(action, path string, process func(io.Reader) (consensus.BackupInfo, error)) error {
-	file, err := os.Open(path)
+	file, err := a.openInput(path)
 	if err != nil {
-		return asUsageError(err)
+		return err
 	}
 	defer file.Close()
 	info, err := process(file)

@@ -50,9 +50,6 @@ func (a *application) newImportCommand() *cobra.Command {
 }
 
 func (a *application) importIdentities(ctx context.Context, api *client.Client, identities []*apiv1.Object) error {
-	if len(identities) == 0 {
-		return newUsageError("the file has no data rows")
-	}
 	stderrFile, isFile := a.stderr.(*os.File)
 	bar := progressbar.NewOptions(len(identities),
 		progressbar.OptionSetWriter(a.stderr), progressbar.OptionSetDescription("Importing"),

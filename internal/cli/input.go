@@ -15,18 +15,23 @@ import (
 
 var manifestExtensions = []string{".yaml", ".yml", ".json"}
 
-// readInput reads the file at path, or standard input if path is "-".
-func (a *application) readInput(path string) ([]byte, error) {
-	reader := a.stdin
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, asUsageError(err)
-		}
-		defer file.Close()
-		reader = file
+// openInput opens the file at path, or standard input if path is "-".
+func (a *application) openInput(path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(a.stdin), nil
 	}
-	content, err := io.ReadAll(io.LimitReader(reader, manifest.MaxFileSize+1))
+	file, err := os.Open(path)
+	return file, asUsageError(err)
+}
+
+// readInput reads all of openInput(path).
+func (a *application) readInput(path string) ([]byte, error) {
+	file, err := a.openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, manifest.MaxFileSize+1))
 	if len(content) > manifest.MaxFileSize {
 		return nil, newUsageError("%s exceeds the limit of %d MiB", path, manifest.MaxFileSize>>20)
 	}
@@ -85,7 +90,7 @@ func listManifestFiles(path string) ([]string, error) {
 	}
 	var files []string
 	for _, entry := range entries {
-		if !entry.IsDir() && slices.Contains(manifestExtensions, filepath.Ext(entry.Name())) {
+		if !entry.IsDir() && slices.Contains(manifestExtensions, strings.ToLower(filepath.Ext(entry.Name()))) {
 			files = append(files, filepath.Join(path, entry.Name()))
 		}
 	}

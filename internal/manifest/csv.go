@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/textfile"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -34,12 +36,11 @@ type csvHeader struct {
 // and start with FILE:LINE. The identities leave admin, blocked and keys unset, so
 // that an import keeps the stored values.
 func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
-	file := sourceFile(strings.ToValidUTF8(fileName, "?"))
-	data, err := file.decodeText(data)
+	file, err := decodeText(fileName, data)
 	if err != nil {
 		return nil, err
 	}
-	header, rows, err := file.findHeader(data)
+	header, rows, err := findHeader(file)
 	if err != nil {
 		return nil, err
 	}
@@ -50,10 +51,10 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 			break
 		}
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, file.newError(header.line+parseError.StartLine, "invalid CSV: %v", parseError.Err)
+			return nil, file.NewError(header.line+parseError.StartLine, "invalid CSV: %v", parseError.Err)
 		}
 		line, _ := reader.FieldPos(0)
-		object, err := file.parseRow(header, header.line+line, cells)
+		object, err := parseRow(file, header, header.line+line, cells)
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +63,7 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 		}
 	}
 	if len(objects) == 0 {
-		return nil, file.newError(header.line, "no row follows the header")
+		return nil, file.NewError(header.line, "no row follows the header")
 	}
 	if err := store.ValidatePuts(objects); err != nil {
 		return nil, err
@@ -83,7 +84,8 @@ func isCell(expected string) func(string) bool {
 }
 
 // findHeader returns the first line that has both columns under some delimiter, and the text after it.
-func (f sourceFile) findHeader(data []byte) (header csvHeader, rows []byte, err error) {
+func findHeader(file *textfile.File) (header csvHeader, rows []byte, err error) {
+	data := file.Text
 	for line := 1; line <= maxHeaderLine; line++ {
 		var text []byte
 		text, data, _ = bytes.Cut(data, []byte("\n"))
@@ -94,18 +96,18 @@ func (f sourceFile) findHeader(data []byte) (header csvHeader, rows []byte, err 
 				continue
 			}
 			if slices.ContainsFunc(cells[header.nameColumn+1:], isCell("name")) || slices.ContainsFunc(cells[header.attributesColumn+1:], isCell("attributes")) {
-				return header, nil, f.newError(line, "the header has two columns called name or two called attributes")
+				return header, nil, file.NewError(line, "the header has two columns called name or two called attributes")
 			}
 			return header, data, nil
 		}
 	}
-	return header, nil, f.newError(1, "no header with the columns name and attributes in the first %d lines of UTF-8 or UTF-16 text", maxHeaderLine)
+	return header, nil, file.NewError(1, "no header with the columns name and attributes in the first %d lines of UTF-8 or UTF-16 text", maxHeaderLine)
 }
 
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }
 
 // parseRow returns nil for an empty row or a repeated header.
-func (f sourceFile) parseRow(header csvHeader, line int, cells []string) (*apiv1.Object, error) {
+func parseRow(file *textfile.File, header csvHeader, line int, cells []string) (*apiv1.Object, error) {
 	readCell := func(column int) string {
 		if column >= len(cells) {
 			return ""
@@ -117,15 +119,15 @@ func (f sourceFile) parseRow(header csvHeader, line int, cells []string) (*apiv1
 	case !slices.ContainsFunc(cells, hasText), isCell("name")(name) && isCell("attributes")(attributes):
 		return nil, nil
 	case len(cells) > header.columnCount && slices.ContainsFunc(cells[header.columnCount:], hasText):
-		return nil, f.newError(line, "the row has %d cells and the header has %d; put a cell that contains %q in double quotes", len(cells), header.columnCount, header.delimiter)
+		return nil, file.NewError(line, "the row has %d cells and the header has %d; put a cell that contains %q in double quotes", len(cells), header.columnCount, header.delimiter)
 	case !utf8.ValidString(name) || !utf8.ValidString(attributes):
-		return nil, f.newError(line, "the row is not valid UTF-8; save the file as CSV UTF-8")
+		return nil, file.NewError(line, "the row is not valid UTF-8; save the file as CSV UTF-8")
 	case strings.Contains(name, "E+") && scientificNotation.MatchString(name):
-		return nil, f.newError(line, "name %q is a number that a spreadsheet rounded; format the column as text", name)
+		return nil, file.NewError(line, "name %q is a number that a spreadsheet rounded; format the column as text", name)
 	}
 	object := store.NewObject(&apiv1.Identity{Name: name, Attributes: strings.FieldsFunc(attributes, func(character rune) bool {
 		return character == ',' || character == ';' || unicode.IsSpace(character)
 	})})
-	object.Source = f.formatSource(line)
-	return object, nil
+	object.Source = file.FormatSource(line)
+	return object, cmp.Or(checkPunctuation(file, line, "name", name), checkPunctuation(file, line, "attributes", attributes))
 }

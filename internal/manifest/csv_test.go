@@ -40,6 +40,7 @@ func TestParseCSVNamesTheBadRow(t *testing.T) {
 		"open quote":      {header + "a,x\nb,\"x\nc,y\n", "f:3: invalid CSV"},
 		"Windows-1252":    {header + "m\xfcller,x", "f:2: the row is not valid UTF-8"},
 		"rounded number":  {header + "3.52099E+14,x", "f:2: name \"3.52099E+14\" is a number"},
+		"wide comma":      {header + "a,x，y", `f:2: attributes "x，y" has one of`},
 		"missing column":  {"name,labels\na,x", "f:1: no header"},
 		"repeated column": {"name,attributes,attributes\na,x,y", "f:1: the header has two"},
 		"no rows":         {header, "f:1: no row"},

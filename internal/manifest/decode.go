@@ -13,6 +13,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/textfile"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -27,7 +28,7 @@ var nameFields = []protoreflect.Name{"name", "attributes", "names", "any_of", "a
 
 // decoder fills protobuf messages from YAML nodes.
 type decoder struct {
-	file               sourceFile
+	file               *textfile.File
 	transaction        *apiv1.Transaction
 	remainingNodeCount int
 }
@@ -41,11 +42,11 @@ type entry struct {
 func (d *decoder) resolveNode(node *yaml.Node, kind yaml.Kind, subject string) (*yaml.Node, error) {
 	line := node.Line
 	if d.remainingNodeCount--; d.remainingNodeCount < 0 {
-		return nil, d.file.newError(line, "aliases expand to more than %d values", maxExpandedNodes)
+		return nil, d.file.NewError(line, "aliases expand to more than %d values", maxExpandedNodes)
 	}
 	if node = followAlias(node); node.Kind != kind {
 		expected := map[yaml.Kind]string{yaml.ScalarNode: "a single value", yaml.SequenceNode: "a list, such as [a, b]", yaml.MappingNode: "a mapping of fields"}
-		return nil, d.file.newError(line, "%s must be %s", subject, expected[kind])
+		return nil, d.file.NewError(line, "%s must be %s", subject, expected[kind])
 	}
 	return node, nil
 }
@@ -72,7 +73,7 @@ func (d *decoder) readEntries(node *yaml.Node, subject string) ([]entry, error) 
 			return nil, err
 		}
 		if line, isRepeated := lines[key.Value]; isRepeated {
-			return nil, d.file.newError(key.Line, "field %.64q repeats line %d; separate documents with ---", key.Value, line)
+			return nil, d.file.NewError(key.Line, "field %.64q repeats line %d; separate documents with ---", key.Value, line)
 		}
 		lines[key.Value] = key.Line
 		entries = append(entries, entry{key, pair[1]})
@@ -91,7 +92,7 @@ func takeEntry(entries *[]entry, name string, line int) *yaml.Node {
 	return value
 }
 
-// decodeDocument accepts an object, a list of objects, or nothing.
+// decodeDocument accepts an object, a list of objects, or a JSON null.
 func (d *decoder) decodeDocument(node *yaml.Node) error {
 	if isNull(node) {
 		return nil
@@ -116,11 +117,11 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 	if err != nil {
 		return err
 	}
-	source := d.file.formatSource(node.Line)
+	source := d.file.FormatSource(node.Line)
 	if assertion, isAssertion := message.(*apiv1.Assertion); isAssertion {
 		expect := takeEntry(&entries, "expect", node.Line)
 		if expect.Value != "allow" && expect.Value != "deny" {
-			return d.file.newError(expect.Line, "an Assertion needs expect: allow or expect: deny")
+			return d.file.NewError(expect.Line, "an Assertion needs expect: allow or expect: deny")
 		}
 		assertion.Allow, assertion.Source = expect.Value == "allow", source
 		d.transaction.Assertions = append(d.transaction.Assertions, assertion)
@@ -146,9 +147,9 @@ func (d *decoder) newMessage(kind *yaml.Node) (proto.Message, error) {
 		names = append(names, name)
 	}
 	if kind.Value == "" {
-		return nil, d.file.newError(kind.Line, "field kind is missing; expected one of %s", strings.Join(names, ", "))
+		return nil, d.file.NewError(kind.Line, "field kind is missing; expected one of %s", strings.Join(names, ", "))
 	}
-	return nil, d.file.newError(kind.Line, "unknown kind %.64q; expected one of %s", kind.Value, strings.Join(names, ", "))
+	return nil, d.file.NewError(kind.Line, "unknown kind %.64q; expected one of %s", kind.Value, strings.Join(names, ", "))
 }
 
 func (d *decoder) decodeFields(message protoreflect.Message, entries []entry) error {
@@ -156,7 +157,7 @@ func (d *decoder) decodeFields(message protoreflect.Message, entries []entry) er
 	fieldNames := documentFields[descriptor.Name()]
 	for _, next := range entries {
 		if !slices.Contains(fieldNames, next.key.Value) {
-			return d.file.newError(next.key.Line, "unknown field %.64q in %s; expected one of %s", next.key.Value, descriptor.Name(), strings.Join(fieldNames, ", "))
+			return d.file.NewError(next.key.Line, "unknown field %.64q in %s; expected one of %s", next.key.Value, descriptor.Name(), strings.Join(fieldNames, ", "))
 		}
 		if err := d.decodeField(message, descriptor.Fields().ByName(protoreflect.Name(next.key.Value)), next); err != nil {
 			return err
@@ -167,7 +168,7 @@ func (d *decoder) decodeFields(message protoreflect.Message, entries []entry) er
 
 func (d *decoder) decodeField(message protoreflect.Message, field protoreflect.FieldDescriptor, input entry) error {
 	if field.Message() != nil && field.Message().Name() == "Selector" {
-		message.Mutable(field).Message().Interface().(*apiv1.Selector).Source = d.file.formatSource(input.key.Line)
+		message.Mutable(field).Message().Interface().(*apiv1.Selector).Source = d.file.FormatSource(input.key.Line)
 	}
 	if isNull(input.value) {
 		return nil
@@ -211,12 +212,13 @@ func (d *decoder) decodeValue(field protoreflect.FieldDescriptor, node *yaml.Nod
 	}
 	value, expected := parseScalar(field, node)
 	if !value.IsValid() {
-		return value, d.file.newError(node.Line, "%s is %.64q; expected %s", field.Name(), node.Value, expected)
+		return value, d.file.NewError(node.Line, "%s is %.64q; expected %s", field.Name(), node.Value, expected)
 	}
 	if slices.Contains(nameFields, field.Name()) {
 		if err := store.ValidateName(string(field.Name()), node.Value); err != nil {
-			return value, d.file.newError(node.Line, "%s", apierror.ToProto(err).Message)
+			return value, d.file.NewError(node.Line, "%s", apierror.ToProto(err).Message)
 		}
+		return value, checkPunctuation(d.file, node.Line, string(field.Name()), node.Value)
 	}
 	return value, nil
 }
@@ -268,7 +270,7 @@ func (d *decoder) decodeKeySet(node *yaml.Node) (value protoreflect.Value, err e
 		encoded, err = json.Marshal(keySet)
 	}
 	if err != nil {
-		return value, d.file.newError(node.Line, "jwks is not a JSON Web Key Set: %v", err)
+		return value, d.file.NewError(node.Line, "jwks is not a JSON Web Key Set: %v", err)
 	}
 	return protoreflect.ValueOfString(string(encoded)), nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -17,6 +18,7 @@ import (
 // object, followed by the old and new values of the fields that differ.
 func WriteDiff(writer io.Writer, changes []*apiv1.Change) error {
 	buffered := bufio.NewWriter(writer)
+	formatter := fieldFormatter{}
 	for _, change := range changes {
 		marker := "~"
 		if change.Before == nil {
@@ -25,14 +27,18 @@ func WriteDiff(writer io.Writer, changes []*apiv1.Change) error {
 			marker = "-"
 		}
 		fmt.Fprintf(buffered, "%s %s %s\n", marker, store.KindName(change.Kind), change.Name)
-		if err := writeFieldChanges(buffered, change); err != nil {
+		if err := formatter.writeFieldChanges(buffered, change); err != nil {
 			return err
 		}
 	}
 	return buffered.Flush()
 }
 
-func writeFieldChanges(writer io.Writer, change *apiv1.Change) error {
+// fieldFormatter caches the text of fields whose values are scalars or lists of
+// scalars. A bulk change repeats few values, and a YAML encoder is slow to create.
+type fieldFormatter map[string]string
+
+func (f fieldFormatter) writeFieldChanges(writer io.Writer, change *apiv1.Change) error {
 	_, body := store.UnwrapObject(cmp.Or(change.Before, change.After))
 	if body == nil {
 		return nil
@@ -41,8 +47,8 @@ func writeFieldChanges(writer io.Writer, change *apiv1.Change) error {
 		if name == "name" {
 			continue
 		}
-		before, beforeError := formatField(change.Before, name)
-		after, afterError := formatField(change.After, name)
+		before, beforeError := f.formatField(change.Before, name)
+		after, afterError := f.formatField(change.After, name)
 		if err := cmp.Or(beforeError, afterError); err != nil {
 			return err
 		}
@@ -60,7 +66,7 @@ func writeFieldChanges(writer io.Writer, change *apiv1.Change) error {
 }
 
 // formatField returns the field as YAML, or "" if object is nil or the field is not set.
-func formatField(object *apiv1.Object, name string) (string, error) {
+func (f fieldFormatter) formatField(object *apiv1.Object, name string) (string, error) {
 	_, body := store.UnwrapObject(object)
 	if body == nil {
 		return "", nil
@@ -69,7 +75,19 @@ func formatField(object *apiv1.Object, name string) (string, error) {
 	if value == nil {
 		return "", nil
 	}
+	key := fmt.Sprintf("%s %s %q", name, value.Tag, value.Value)
+	isCacheable := value.Kind != yaml.MappingNode
+	for _, item := range value.Content {
+		key += strconv.Quote(item.Value)
+		isCacheable = isCacheable && item.Kind == yaml.ScalarNode
+	}
+	if text, found := f[key]; found && isCacheable {
+		return text, nil
+	}
 	var text strings.Builder
 	err := writeYAML(&text, &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{encodeString(name), value}})
+	if isCacheable {
+		f[key] = text.String()
+	}
 	return text.String(), err
 }

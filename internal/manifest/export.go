@@ -23,19 +23,42 @@ var unexportedFields = []string{"public_key", "exchange_key", "draining"}
 func Export(writer io.Writer, objects []*apiv1.Object) error {
 	buffered := bufio.NewWriter(writer)
 	for _, object := range objects {
-		kind, body := store.UnwrapObject(object)
-		if !slices.Contains(ExportedKinds, kind) {
-			return fmt.Errorf("objects of kind %s cannot be exported", store.KindName(kind))
+		document, err := encodeDocument(object)
+		if err != nil {
+			return err
 		}
-		message := body.ProtoReflect()
-		document := encodeMessage(message, unexportedFields)
-		document.Content = slices.Insert(document.Content, 0, encodeString("kind"), encodeString(string(message.Descriptor().Name())))
 		fmt.Fprintln(buffered, "---")
 		if err := writeYAML(buffered, document); err != nil {
 			return err
 		}
 	}
 	return buffered.Flush()
+}
+
+// ExportValues returns the documents of Export as values for a JSON encoder.
+func ExportValues(objects []*apiv1.Object) ([]map[string]any, error) {
+	values := make([]map[string]any, len(objects))
+	for index, object := range objects {
+		document, err := encodeDocument(object)
+		if err != nil {
+			return nil, err
+		}
+		if err := document.Decode(&values[index]); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+func encodeDocument(object *apiv1.Object) (*yaml.Node, error) {
+	kind, body := store.UnwrapObject(object)
+	if !slices.Contains(ExportedKinds, kind) {
+		return nil, fmt.Errorf("objects of kind %s cannot be exported", store.KindName(kind))
+	}
+	message := body.ProtoReflect()
+	document := encodeMessage(message, unexportedFields)
+	document.Content = slices.Insert(document.Content, 0, encodeString("kind"), encodeString(string(message.Descriptor().Name())))
+	return document, nil
 }
 
 func writeYAML(writer io.Writer, node *yaml.Node) error {

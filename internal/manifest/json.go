@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/wirrin-logistics/holdfast/internal/textfile"
 )
 
 const maxJSONDepth = 32
@@ -17,7 +19,8 @@ const maxJSONDepth = 32
 // isJSON reports whether to use the JSON parser. YAML is almost a superset of JSON,
 // but it lacks concatenated values and surrogate escapes.
 func isJSON(fileName string, data []byte) bool {
-	if trimmed := bytes.TrimSpace(data); len(trimmed) == 0 || trimmed[0] != '{' && trimmed[0] != '[' {
+	// A slash starts a comment, which only the JSON parser names as the error.
+	if trimmed := bytes.TrimSpace(data); len(trimmed) == 0 || !strings.ContainsRune("{[/", rune(trimmed[0])) {
 		return false
 	}
 	if strings.EqualFold(filepath.Ext(fileName), ".json") {
@@ -27,8 +30,8 @@ func isJSON(fileName string, data []byte) bool {
 	return err == nil
 }
 
-// checkJSONSyntax checks a sequence of values, and returns the line of the first error.
-func checkJSONSyntax(data []byte) (line int, err error) {
+// checkJSONSyntax checks a sequence of values, and returns the offset of the first error.
+func checkJSONSyntax(data []byte) (offset int, err error) {
 	for decoder := json.NewDecoder(bytes.NewReader(data)); err == nil; {
 		err = decoder.Decode(new(json.RawMessage))
 	}
@@ -38,7 +41,7 @@ func checkJSONSyntax(data []byte) (line int, err error) {
 	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
 		data = data[:min(int(syntaxError.Offset), len(data))]
 	}
-	return countLines(bytes.TrimRight(data, " \t\n")), err
+	return len(bytes.TrimRight(data, " \t\n")), err
 }
 
 // jsonReader builds YAML nodes, so that one decoder serves both formats.
@@ -49,16 +52,16 @@ type jsonReader struct {
 	offset, line int
 }
 
-func (f sourceFile) readJSON(data []byte, visit func(*yaml.Node) error) error {
-	if line, err := checkJSONSyntax(data); err != nil {
-		return f.newError(line, "invalid JSON: %v", err)
+func readJSON(file *textfile.File, visit func(*yaml.Node) error) error {
+	if offset, err := checkJSONSyntax(file.Text); err != nil {
+		return file.NewError(file.FindLine(offset), "invalid JSON: %v", err)
 	}
-	reader := &jsonReader{Decoder: json.NewDecoder(bytes.NewReader(data)), data: data, line: 1}
+	reader := &jsonReader{Decoder: json.NewDecoder(bytes.NewReader(file.Text)), data: file.Text, line: 1}
 	reader.UseNumber()
 	for reader.More() {
 		node, err := reader.readNode(0)
 		if err != nil {
-			return f.newError(reader.line, "invalid JSON: %v", err)
+			return file.NewError(reader.line, "invalid JSON: %v", err)
 		}
 		if err := visit(node); err != nil {
 			return err
@@ -76,7 +79,7 @@ func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
 		return nil, err
 	}
 	end := int(r.InputOffset())
-	r.offset, r.line = end, r.line+countLines(r.data[r.offset:end])-1
+	r.offset, r.line = end, r.line+bytes.Count(r.data[r.offset:end], []byte("\n"))
 	node := &yaml.Node{Kind: yaml.ScalarNode, Line: r.line}
 	switch token := token.(type) {
 	case string:

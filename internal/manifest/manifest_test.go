@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -120,8 +121,11 @@ func TestErrorsNameFileAndLine(t *testing.T) {
 		"negative cost":    {"kind: HostSettings\ncost: -1", ":2: cost is"},
 		"no expectation":   {"kind: Assertion\nname: a", ":1: an Assertion needs expect"},
 		"failed assertion": {strings.Replace(string(readWarehouse(t)), "expect: allow", "expect: deny", 1), `:54: assertion "scanners-reach-wms": expected deny`},
+		"curly quotes":     {service + "attributes: [“b”]", `:3: attributes "“b”" has one of`},
+		"no-break space":   {"kind:\u00a0Service\nname: a", ":1: invalid YAML: replace the no-break space"},
 		"YAML syntax":      {service + "x: y: z", ":3: invalid YAML"},
 		"JSON syntax":      {"[\n{\"kind\": \"Service\",\n}]", ":3: invalid JSON"},
+		"JSON comment":     {"// note\n{\"kind\": \"Service\"}", ":1: invalid JSON: invalid character '/'"},
 		"JSON field":       {"{\"kind\": \"Service\",\n\"nme\": \"a\"}", `:2: unknown field "nme"`},
 		"JSON depth":       {strings.Repeat("[", 99) + strings.Repeat("]", 99), ":1: invalid JSON: nesting"},
 		"Latin-1":          {service + "# \xfc", ":3: byte 0xfc is not text"},
@@ -157,6 +161,19 @@ func TestExportRoundTripsWithoutKeys(t *testing.T) {
 	checkExportRoundTrip(t, snapshot)
 	if bytes.Contains(exportSnapshot(t, snapshot), []byte("public_key")) {
 		t.Error("the export contains a key")
+	}
+}
+
+func TestExportValuesRoundTripThroughJSON(t *testing.T) {
+	transaction := parseValid(t, append(readWarehouse(t), "---\n{kind: Identity, name: '007', attributes: ['true', '2024-01-02']}"...))
+	values, err := ExportValues(transaction.Puts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoded, err := json.Marshal(values)
+	var expected, actual bytes.Buffer
+	if err := errors.Join(err, Export(&expected, transaction.Puts), Export(&actual, parseValid(t, encoded).Puts)); err != nil || actual.String() != expected.String() {
+		t.Errorf("exported %s with error=%v, expected %s", &actual, err, &expected)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/goccy/go-yaml"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
@@ -68,7 +68,7 @@ func LoadController(path string) (Controller, error) {
 	}
 	file.checkNode(&config.Node)
 	file.requireField("data_dir", config.DataDirectory)
-	file.resolvePath(&config.AuditFile)
+	file.resolvePath("audit_file", &config.AuditFile)
 	return config, file.firstError
 }
 
@@ -99,15 +99,15 @@ func (f *sourceFile) checkNode(node *Node) {
 	if advertised == "" {
 		field, advertised = "listen", node.ListenAddress
 	}
-	if host, _, _ := net.SplitHostPort(advertised); host == "" || net.ParseIP(host).IsUnspecified() {
+	if host, port, _ := net.SplitHostPort(advertised); host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
 		f.reportField(field, "%q is not an address that others can connect to: set advertise to HOST:PORT", advertised)
 	}
 	f.checkAddress("metrics_listen", node.MetricsAddress)
 	if node.LogLevel != "" && new(slog.Level).UnmarshalText([]byte(node.LogLevel)) != nil {
 		f.reportField("log_level", "%q is not debug, info, warn or error", node.LogLevel)
 	}
-	f.resolvePath(&node.CredentialsFile)
-	f.resolvePath(&node.DataDirectory)
+	f.resolvePath("credentials", &node.CredentialsFile)
+	f.resolvePath("data_dir", &node.DataDirectory)
 }
 
 func (f *sourceFile) checkAddress(field, address string) {

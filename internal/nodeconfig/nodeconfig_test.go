@@ -29,6 +29,8 @@ func TestLoadNamesFileAndLine(t *testing.T) {
 		{"address without port", validFields + "listen: example\n", `node.yaml:3: listen: "example" is not HOST:PORT`},
 		{"port out of range", validFields + "listen: a:65536\n", "node.yaml:3: listen:"},
 		{"wildcard without advertise", validFields + "listen: 0.0.0.0:1\n", "node.yaml:3: listen:"},
+		{"advertised port 0", validFields + "listen: a:0\n", "node.yaml:3: listen:"},
+		{"home directory", "credentials: ~/c.pem\nlisten: a:1\n", `node.yaml:1: credentials: "~/c.pem" is not expanded`},
 		{"log level", validFields + "listen: a:1\nlog_level: loud\n", "node.yaml:4: log_level:"},
 		{"later version", "version: 2\n", "node.yaml:1: version:"},
 		{"wrong type", validFields + "listen: [1]\n", "node.yaml:3: "},

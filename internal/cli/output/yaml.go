@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"go.yaml.in/yaml/v3"
 )
 
 // writeYAML converts a JSON object whose keys are identifiers. It streams,
@@ -67,18 +65,4 @@ func (c yamlConverter) convertCollection(isMapping bool, scalarPrefix, prefix, i
 	}
 	_, err = c.decoder.Token()
 	return err
-}
-
-// WriteYAMLAsJSON writes a stream of YAML documents as one JSON array.
-func WriteYAMLAsJSON(destination io.Writer, source io.Reader) error {
-	documents := []map[string]any{}
-	for decoder := yaml.NewDecoder(source); ; {
-		var document map[string]any
-		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return new(JSON).Write(destination, documents, nil)
-		} else if err != nil {
-			return err
-		}
-		documents = append(documents, document)
-	}
 }
