@@ -9,7 +9,7 @@ the manual, and uses only the binary, the SDK and the API. `docs/guarantees.md` 
   indexes give the log's order, so every read has exactly one correct value, and no linearizability search is needed.
 - Thirteen kinds of fault episode are drawn from a seed. The hardest commits writes on three controllers, kills them, and starts one with an
   old disk beside the two that lack those writes.
-- There are 21 checks. Each fails on at least one doctored history, and reports `not_run` on an empty one.
+- There are 21 checks. Each fails on at least one mutated history, and reports `not_run` on an empty one.
 - Two defects planted in a copy of the product were both caught. A doubled login limit failed P4 (seed 3). Ignoring disk witnesses failed P1
   and P2 (seed 34). Seeds 2 and 3 missed the second, because they drew an empty disk: one short seed is not enough.
 

@@ -57,14 +57,14 @@ func (a *application) printAuditEvent(event *apiv1.AuditEvent) error {
 	case output.YAML:
 		fmt.Fprintln(a.stdout, "---")
 	}
-	return a.writeSummary(output.Object{event}, "%s %s %s actor=%q target=%q index=%d count=%d error=%q detail=%q",
-		formatTime(event.TimeMs), event.Controller, event.Type, event.Actor, event.Target, event.Index, event.Count, event.ErrorCode, event.Detail)
-}
-
-// ignoreInterrupt makes a signal the normal end of a long-running command.
-func ignoreInterrupt(ctx context.Context, err error) error {
-	if ctx.Err() == nil {
-		return err
+	line := fmt.Sprintf("%s %s %s index=%d", formatTime(event.TimeMs), event.Controller, event.Type, event.Index)
+	if event.Count != 0 {
+		line += fmt.Sprintf(" count=%d", event.Count)
 	}
-	return nil
+	for _, field := range [][2]string{{"actor", event.Actor}, {"target", event.Target}, {"error", event.ErrorCode}, {"detail", event.Detail}} {
+		if field[1] != "" {
+			line += fmt.Sprintf(" %s=%q", field[0], field[1])
+		}
+	}
+	return a.writeSummary(output.Object{event}, "%s", line)
 }

@@ -203,3 +203,11 @@ func (a *application) writeResult(document any, writeText func(*output.Text)) er
 func (a *application) writeSummary(document any, format string, arguments ...any) error {
 	return a.writeResult(document, func(text *output.Text) { text.WriteLine(format, arguments...) })
 }
+
+// ignoreInterrupt makes a signal the normal end of a long-running command.
+func ignoreInterrupt(ctx context.Context, err error) error {
+	if ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/cli/routermetrics"
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router"
+	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -43,11 +43,11 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 		return err
 	}
 	a.setDefaultLogLevel(config.Level())
-	metrics := new(routermetrics.Metrics)
+	registry := new(metrics.Registry)
 	running, err := router.Start(router.Options{
 		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,
-		Logger: a.newLogger(), Observer: metrics.CountEvent,
+		Logger: a.newLogger(), Observer: registry.CountEvent,
 	})
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 		<-ctx.Done()
 		return nil
 	}
-	return ignoreInterrupt(ctx, metrics.Serve(ctx, config.MetricsAddress, running.Stats))
+	return ignoreInterrupt(ctx, registry.Serve(ctx, config.MetricsAddress, running.Stats))
 }
 
 func (a *application) newRouterInitCommand() *cobra.Command {

@@ -195,8 +195,8 @@ func TestOversizedWriteIsRefusedWithAKnownOutcome(t *testing.T) {
 
 func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {
 	c := startCluster(t, 1)
-	noisy, quiet := c.enroll(&apiv1.Identity{Name: "noisy"}), c.enroll(&apiv1.Identity{Name: "quiet"})
-	transport := &http.Transport{TLSClientConfig: noisy.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+	overloading, idle := c.enroll(&apiv1.Identity{Name: "overloading"}), c.enroll(&apiv1.Identity{Name: "idle"})
+	transport := &http.Transport{TLSClientConfig: overloading.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
 	defer transport.CloseIdleConnections()
 	body, bodyWriter := io.Pipe()
 	defer bodyWriter.Close()
@@ -209,9 +209,9 @@ func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {
 			}
 		}()
 	}
-	loginAsNoisy := func() error { return discard(c.connect(noisy).Login(t.Context(), "")) }
-	waitUntil(t, "the noisy identity is shed", func() bool { return errors.Is(loginAsNoisy(), apierror.Overloaded) })
-	must(c.connect(quiet).Login(t.Context(), ""))
+	loginAsOverloading := func() error { return discard(c.connect(overloading).Login(t.Context(), "")) }
+	waitUntil(t, "the overloading identity is shed", func() bool { return errors.Is(loginAsOverloading(), apierror.Overloaded) })
+	must(c.connect(idle).Login(t.Context(), ""))
 	_ = bodyWriter.Close()
-	waitUntil(t, "the noisy identity is served again", func() bool { return loginAsNoisy() == nil })
+	waitUntil(t, "the overloading identity is served again", func() bool { return loginAsOverloading() == nil })
 }

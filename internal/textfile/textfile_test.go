@@ -41,12 +41,13 @@ func TestDecodeMappingNamesLineAndCause(t *testing.T) {
 		"name: a\n---\ncount: 1":      "f:3: expected one YAML document",
 		"name: a\ncont: 1":            `f:2: unknown field "cont"`,
 		"name: a\ntimeout: 40":        "f:2: `40` is not a duration",
-		"name: a\ncount: 1,000":       "f:2: `1,000` is not a number",
+		"name: a\ncount: 1,000":       "f:2: `1,000` is not an unquoted number",
 		"name: a\nregions: east":      "f:2: expected a list",
 		"name: [a]":                   "f:1: expected a string",
 		"name:\u00a0a\ncount: 1":      "f:1: invalid YAML: replace the no-break space",
 		"name: a\ncount: 1\nname: b":  `f:3: mapping key "name" already defined`,
 		"count: 1\nname: m\xfcller\n": "f:2: byte 0xfc is not text",
+		"regions:\n\t- east":          "f:2: invalid YAML: indent with spaces",
 		"# comment":                   "f:1: the file is empty",
 	} {
 		if _, err := decodeSettings(content); !errors.Is(err, apierror.InvalidArgument) || !strings.Contains(err.Error(), expected) {

@@ -19,12 +19,18 @@ var (
 	}{
 		{regexp.MustCompile(`^field (.*) not found in type .*`), `unknown field "$1"`},
 		{regexp.MustCompile(`^cannot unmarshal !!\w+ (.*) into time.Duration`), "$1 is not a duration, such as 250ms or 1m30s"},
-		{regexp.MustCompile(`^cannot unmarshal !!\w+ (.*) into (u?int|float)\d*$`), "$1 is not a number, such as 4000 or 0.6"},
+		{regexp.MustCompile(`^cannot unmarshal !!\w+ (.*) into (u?int|float)\d*$`), "$1 is not an unquoted number, such as 4000 or 0.6"},
 		{regexp.MustCompile(`^cannot unmarshal .* into \[\].*`), "expected a list, such as [a, b]"},
 		{regexp.MustCompile(`^cannot unmarshal .* into string$`), "expected a string"},
 	}
-	// noBreakSpacePattern matches U+00A0 where YAML needs a space, as in text copied from a web page.
-	noBreakSpacePattern = regexp.MustCompile("(?m)^[^#\n]*?[-:,]\u00a0|^ *\u00a0")
+	// invisibleCauses are the syntax errors that an editor does not show.
+	invisibleCauses = []struct {
+		pattern *regexp.Regexp
+		advice  string
+	}{
+		{regexp.MustCompile("(?m)^[^#\n]*?[-:,]\u00a0|^ *\u00a0"), "replace the no-break space (U+00A0) with a space"},
+		{regexp.MustCompile(`(?m)^ *\t[ \t]*[^#\s]`), "indent with spaces, not tabs"},
+	}
 )
 
 // VisitDocuments calls visit with the root node of each YAML document that is not empty.
@@ -99,10 +105,12 @@ func (f *File) describeYAMLError(defaultLine int, prefix, libraryMessage string)
 	return f.NewError(line, "%s%s", prefix, message)
 }
 
-// explainSyntaxError returns err unless a no-break space is its likely cause.
+// explainSyntaxError returns err unless one of invisibleCauses is in the file.
 func (f *File) explainSyntaxError(err error) error {
-	if match := noBreakSpacePattern.FindIndex(f.Text); match != nil {
-		return f.NewError(f.FindLine(match[0]), "invalid YAML: replace the no-break space (U+00A0) with a space")
+	for _, cause := range invisibleCauses {
+		if match := cause.pattern.FindIndex(f.Text); match != nil {
+			return f.NewError(f.FindLine(match[0]), "invalid YAML: %s", cause.advice)
+		}
 	}
 	return err
 }

@@ -40,20 +40,20 @@ var (
 const repairPeriod = 5 * time.Second
 
 func (j *injector) runRevocation() {
-	victim := j.openVictim()
+	target := j.openRevocationTarget()
 	time.Sleep(300 * time.Millisecond)
-	appendEvent(&j.recorder, &j.Revocations, j.revokeVictim(victim, chooseOne(j.random, "delete", "detach", "block")))
+	appendEvent(&j.recorder, &j.Revocations, j.revokeTarget(target, chooseOne(j.random, "delete", "detach", "block")))
 	time.Sleep(revocationBound)
 }
 
 // runDegradedRevocation revokes an identity just after two controllers fail, one of which may own its circuit.
 func (j *injector) runDegradedRevocation() {
-	victim := j.openVictim()
+	target := j.openRevocationTarget()
 	j.injectRandomFaults(j.shuffleControllers()[:2]...)
 	var event revocation
 	method := chooseOne(j.random, "detach", "block")
-	j.expectEventually(checkConvergence, "a majority accepts a revocation", 15*time.Second, func() error {
-		event = j.revokeVictim(victim, method)
+	j.expectWithin(checkConvergence, "a majority accepts a revocation", 15*time.Second, func() error {
+		event = j.revokeTarget(target, method)
 		return event.toError()
 	})
 	time.Sleep(2 * revocationBound)
@@ -79,7 +79,7 @@ func (j *injector) runMaintenance() {
 			[][]string{{"router", "drain", router}, {"router", "undrain", router}},
 		) {
 			j.logEvent("%s", strings.Join(arguments, " "))
-			j.expectEventually(checkConvergence, strings.Join(arguments, " "), 15*time.Second, func() error {
+			j.expectWithin(checkConvergence, strings.Join(arguments, " "), 15*time.Second, func() error {
 				_, err := j.runAsAdmin("", arguments...)
 				return err
 			})
@@ -148,14 +148,14 @@ func (j *injector) runMajorityLoss() {
 func (j *injector) restartHosting(nodes []*node) {
 	j.injectFault(faultKill, nodes...)
 	j.restoreNodes(chooseOne(j.random, diskIntact, diskEmpty), nodes...)
-	j.expectEventually(checkHosting, "services return without quorum", 5*time.Second, j.checkDials)
+	j.expectWithin(checkHosting, "services return without quorum", 5*time.Second, j.checkDials)
 }
 
 // runLeaseExpiry keeps quorum away past both limits, if they are short. It blocks an identity, removes two transit routers and restarts a survivor.
 func (j *injector) runLeaseExpiry() {
-	victim := j.openVictim()
+	target := j.openRevocationTarget()
 	survivors, start := j.loseMajority()
-	block := j.revokeVictim(victim, "block")
+	block := j.revokeTarget(target, "block")
 	time.Sleep(revocationBound)
 	j.recordInterval(&j.Serving, start)
 	j.restartHosting(j.selectRouters("edge"))
@@ -272,7 +272,7 @@ func (j *injector) runForcedRecovery() {
 		Epoch            uint64 `json:"cluster_epoch"`
 		LastAdoptedIndex uint64 `json:"last_adopted_index"`
 	}
-	if !j.expectEventually(checkRecovery, "forced recovery succeeds", 15*time.Second, func() error { return runJSON(&response, arguments...) }) {
+	if !j.expectWithin(checkRecovery, "forced recovery succeeds", 15*time.Second, func() error { return runJSON(&response, arguments...) }) {
 		return
 	}
 	oneRegionLost := !slices.ContainsFunc(lost, func(n *node) bool { return n.Region != lost[0].Region })
@@ -286,7 +286,7 @@ func (j *injector) runForcedRecovery() {
 	}
 	j.restoreNodes(diskIntact, lost...)
 	for _, n := range lost {
-		j.expectEventually(checkRecovery, n.Name+" of the old epoch exits", 15*time.Second, n.checkExited)
+		j.expectWithin(checkRecovery, n.Name+" of the old epoch exits", 15*time.Second, n.checkExited)
 		_ = n.process.Kill()
 		j.requireNoError(waitUntil(convergenceTimeout, n.checkExited))
 		n.fault = &fault{interval: interval{Start: start}, Node: n.Name, Kind: faultKill, Role: n.role}

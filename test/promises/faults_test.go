@@ -129,14 +129,14 @@ func (j *injector) recordInterval(intervals *[]interval, start time.Duration) {
 // waitForHealth ends every fault, and reports whether the cluster then converged.
 func (j *injector) waitForHealth() bool {
 	j.restoreNodes(diskIntact, slices.Concat(j.Controllers, j.Routers, j.hosts)...)
-	return j.expectEventually(checkConvergence, "the cluster is healthy", convergenceTimeout, j.checkHealth)
+	return j.expectWithin(checkConvergence, "the cluster is healthy", convergenceTimeout, j.checkHealth)
 }
 
 func (r *recorder) expect(check string, met bool, format string, arguments ...any) {
 	appendEvent(r, &r.Expectations, expectation{check, fmt.Sprintf(format, arguments...), met})
 }
 
-func (r *recorder) expectEventually(check, description string, timeout time.Duration, poll func() error) bool {
+func (r *recorder) expectWithin(check, description string, timeout time.Duration, poll func() error) bool {
 	start := r.readClock()
 	ctx, cancel := r.newTimeoutContext(timeout)
 	defer cancel()

@@ -79,7 +79,7 @@ func runSeed(t *testing.T, seed uint64) {
 	c.workers.Wait()
 	if healthy {
 		c.settleWrites()
-		c.expectEventually(checkConvergence, "no controller holds a closed circuit", convergenceTimeout, c.checkNoCircuits)
+		c.expectWithin(checkConvergence, "no controller holds a closed circuit", convergenceTimeout, c.checkNoCircuits)
 	}
 	c.loadHostEvents()
 	c.reportVerdicts()

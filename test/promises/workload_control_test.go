@@ -167,7 +167,7 @@ func (c *cluster) settleWrites() {
 			slots <- struct{}{}
 			c.workers.Go(func() {
 				defer func() { <-slots }()
-				c.expectEventually(checkDurability, "resolve "+w.ID, convergenceTimeout, func() error {
+				c.expectWithin(checkDurability, "resolve "+w.ID, convergenceTimeout, func() error {
 					result := c.resolveWrite(c.admin[index%len(c.admin)], *w)
 					w.Attempts = append(w.Attempts, result)
 					return result.toError()

@@ -157,28 +157,28 @@ func (c *cluster) performStream(client, service string, connection net.Conn, end
 	appendEvent(&c.recorder, &c.Streams, event)
 }
 
-// openVictim returns a client that holds one stream and dials until the workload ends.
-func (c *cluster) openVictim() *sdk.Client {
-	victim := c.openClient(fmt.Sprint("victim-", c.lastID.Add(1)), "device")
+// openRevocationTarget returns a client that holds one stream and dials until the workload ends.
+func (c *cluster) openRevocationTarget() *sdk.Client {
+	target := c.openClient(fmt.Sprint("revoked-", c.lastID.Add(1)), "device")
 	var connection net.Conn
 	c.requireNoError(waitUntil(convergenceTimeout, func() error {
-		if connection = c.openConnection(victim, echoService); connection == nil {
-			return fmt.Errorf("%s cannot dial", victim.Name())
+		if connection = c.openConnection(target, echoService); connection == nil {
+			return fmt.Errorf("%s cannot dial", target.Name())
 		}
 		return nil
 	}))
-	c.workers.Go(func() { c.performStream(victim.Name(), echoService, connection, endingClose, time.Hour) })
-	c.runPeriodically(300*time.Millisecond, func() { c.performDial(victim, echoService) })
-	return victim
+	c.workers.Go(func() { c.performStream(target.Name(), echoService, connection, endingClose, time.Hour) })
+	c.runPeriodically(300*time.Millisecond, func() { c.performDial(target, echoService) })
+	return target
 }
 
-// revokeVictim applies method, which is delete, detach or block.
-func (c *cluster) revokeVictim(victim *sdk.Client, method string) revocation {
+// revokeTarget applies method, which is delete, detach or block.
+func (c *cluster) revokeTarget(target *sdk.Client, method string) revocation {
 	arguments := map[string][]string{
-		"delete": {"delete", "identity", victim.Name()}, "detach": {"apply", "-f", "-"}, "block": {"block", victim.Name()},
+		"delete": {"delete", "identity", target.Name()}, "detach": {"apply", "-f", "-"}, "block": {"block", target.Name()},
 	}[method]
-	return revocation{Method: method, call: c.performCall(victim.Name(), "", func(context.Context) error {
-		_, err := c.runAsAdmin(formatIdentity(victim.Name(), "none"), arguments...)
+	return revocation{Method: method, call: c.performCall(target.Name(), "", func(context.Context) error {
+		_, err := c.runAsAdmin(formatIdentity(target.Name(), "none"), arguments...)
 		return err
 	})}
 }

@@ -1,5 +1,5 @@
-// Package routermetrics exports a router's state in the Prometheus format.
-package routermetrics
+// Package metrics exports a router's state in the Prometheus format.
+package metrics
 
 import (
 	"context"
@@ -24,23 +24,23 @@ var eventNames = [...]string{
 	ownership.EventClosed:          "closed",
 }
 
-// Metrics is safe for concurrent use.
-type Metrics struct {
+// Registry is safe for concurrent use.
+type Registry struct {
 	eventCounts [len(eventNames)]atomic.Uint64
 }
 
 // CountEvent is an ownership.Observer.
-func (m *Metrics) CountEvent(event ownership.Event) {
-	if int(event.Kind) < len(m.eventCounts) {
-		m.eventCounts[event.Kind].Add(1)
+func (r *Registry) CountEvent(event ownership.Event) {
+	if int(event.Kind) < len(r.eventCounts) {
+		r.eventCounts[event.Kind].Add(1)
 	}
 }
 
 // Serve answers GET /metrics at address until ctx ends.
-func (m *Metrics) Serve(ctx context.Context, address string, readStats func() router.Stats) error {
+func (r *Registry) Serve(ctx context.Context, address string, readStats func() router.Stats) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { m.collect(output, readStats()) }))
+		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { r.collect(output, readStats()) }))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}
@@ -48,7 +48,7 @@ func (m *Metrics) Serve(ctx context.Context, address string, readStats func() ro
 	return server.ListenAndServe()
 }
 
-func (m *Metrics) collect(output chan<- prometheus.Metric, stats router.Stats) {
+func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) {
 	emit := func(name, help string, valueType prometheus.ValueType, value float64, labels prometheus.Labels) {
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_router_"+name, help, nil, labels), valueType, value)
 	}
@@ -61,7 +61,7 @@ func (m *Metrics) collect(output chan<- prometheus.Metric, stats router.Stats) {
 	for kind, name := range eventNames {
 		if name != "" {
 			emit("circuit_events_total", "Events of the circuits that start at this router.", prometheus.CounterValue,
-				float64(m.eventCounts[kind].Load()), prometheus.Labels{"event": name})
+				float64(r.eventCounts[kind].Load()), prometheus.Labels{"event": name})
 		}
 	}
 }

@@ -43,14 +43,14 @@ func newValidHistory() *history {
 			{call: newCall(11, "device-0", codeOK, 0), ID: 1, Connected: true},
 			{call: newCall(35, "device-0", codeLeaseExpired, 0), ID: 2},
 			{call: newCall(11, forbiddenClient, "PERMISSION_DENIED", 0), ID: 3},
-			{call: newCall(8, "victim-0", "PERMISSION_DENIED", 0), ID: 4},
+			{call: newCall(8, "revoked-0", "PERMISSION_DENIED", 0), ID: 4},
 		},
 		Streams: []stream{
 			{call: call{interval: newInterval(1, 60), Client: "device-0", Code: codeEOF}, ID: 5, HalfClosed: true, SentCount: 9, ReceivedCount: 9, Stalls: []interval{newInterval(50, 53)}},
-			{call: call{interval: newInterval(1, 5.2), Client: "victim-0", Code: codeReset}, ID: 6, SentCount: 9, ReceivedCount: 8},
+			{call: call{interval: newInterval(1, 5.2), Client: "revoked-0", Code: codeReset}, ID: 6, SentCount: 9, ReceivedCount: 8},
 		},
 		HostEvents:  []hostEvent{{1, codeOK, 0}, {5, codeOK, 0}, {5, codeEOF, 9}, {6, codeOK, 0}, {6, codeReset, 8}},
-		Revocations: []revocation{{call: newCall(5, "victim-0", codeOK, 0)}},
+		Revocations: []revocation{{call: newCall(5, "revoked-0", codeOK, 0)}},
 		Ownerships:  []ownership{{"circuit", "c2", 1}, {"circuit", "c1", 2}},
 		Faults:      []fault{{newInterval(10, 40), "c2", faultKill, roleController}, {newInterval(50, 56), "transit-1", faultKill, roleRouter}},
 		Outages:     []outage{{newInterval(10, 40), []string{"c1"}}},
@@ -64,7 +64,7 @@ func newValidHistory() *history {
 	return h
 }
 
-var doctoredCases = []struct {
+var mutations = []struct {
 	check, name string
 	alter       func(*history)
 }{
@@ -129,9 +129,9 @@ func TestChecksNeedEventsToPass(t *testing.T) {
 	}
 }
 
-func TestEveryCheckFailsOnADoctoredHistory(t *testing.T) {
+func TestEveryCheckFailsOnAMutatedHistory(t *testing.T) {
 	covered := map[string]bool{}
-	for _, testCase := range doctoredCases {
+	for _, testCase := range mutations {
 		covered[testCase.check] = true
 		h := newValidHistory()
 		testCase.alter(h)
@@ -141,7 +141,7 @@ func TestEveryCheckFailsOnADoctoredHistory(t *testing.T) {
 	}
 	for _, check := range checks {
 		if !covered[check.name] {
-			t.Errorf("%s has no doctored history", check.name)
+			t.Errorf("%s has no mutated history", check.name)
 		}
 	}
 }
