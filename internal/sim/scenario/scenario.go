@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/goccy/go-yaml"
+	"github.com/wirrin-logistics/holdfast/internal/textfile"
 )
 
 // FormatVersion is the only supported value of Scenario.Version.
@@ -118,8 +118,12 @@ type Window struct {
 
 // Parse decodes and validates a scenario. Unknown fields are errors.
 func Parse(content []byte) (*Scenario, error) {
+	file, err := textfile.Decode("scenario", content)
+	if err != nil {
+		return nil, err
+	}
 	scenario := &Scenario{}
-	if err := yaml.UnmarshalWithOptions(content, scenario, yaml.Strict()); err != nil {
+	if _, err := file.DecodeMapping(scenario); err != nil {
 		return nil, err
 	}
 	scenario.applyDefaults()

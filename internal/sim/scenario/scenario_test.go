@@ -24,6 +24,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{"later version", "version: 1", "version: 2", "version=2"},
 		{"missing round trip", "    - {between: [east, west], time: 70ms}\n", "", "between east and west"},
 		{"shares that do not sum to 1", "site_share: 0.6", "site_share: 0.5", "expected 1"},
+		{"second document", "\nfaults:", "\n---\nfaults:", "expected one YAML document"},
 		{"unknown group", "group: handhelds", "group: phones", `unknown group "phones"`},
 		{"unknown region", "regions: [central]", "regions: [north]", `unknown region "north"`},
 		{"unknown action", "action: kill", "action: melt", `unknown action "melt"`},
