@@ -66,7 +66,7 @@ func (c *Controller) startListener() (err error) {
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.serverTLS.Load(), nil },
 	}
 	c.workers.Go(func() {
-		wire.ServeTLS(c.listener, config, func(conn *tls.Conn) {
+		wire.ServeTLS(wire.ReplyListener{Listener: c.listener}, config, func(conn *tls.Conn) {
 			switch conn.ConnectionState().NegotiatedProtocol {
 			case wire.ProtocolControl:
 				c.gateway.Load().ServeConn(conn)

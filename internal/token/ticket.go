@@ -5,10 +5,9 @@ import (
 	"crypto/hkdf"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"hash"
 	"slices"
-	"sync"
 
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -23,15 +22,7 @@ const (
 )
 
 // TicketKey is shared by one controller and one egress. It is safe for concurrent use.
-type TicketKey struct {
-	// states holds *macState, so that a MAC does not repeat the key schedule.
-	states sync.Pool
-}
-
-type macState struct {
-	mac hash.Hash
-	sum [sha256.Size]byte
-}
+type TicketKey struct{ secret [sha256.Size]byte }
 
 // DeriveTicketKey returns the same key at both ends of an X25519 exchange.
 func DeriveTicketKey(own *ecdh.PrivateKey, peerPublic []byte, clusterID string) (*TicketKey, error) {
@@ -47,9 +38,7 @@ func DeriveTicketKey(own *ecdh.PrivateKey, peerPublic []byte, clusterID string) 
 	if err != nil {
 		return nil, fmt.Errorf("HKDF: %w", err)
 	}
-	key := &TicketKey{}
-	key.states.New = func() any { return &macState{mac: hmac.New(sha256.New, secret)} }
-	return key, nil
+	return &TicketKey{[sha256.Size]byte(secret)}, nil
 }
 
 // Seal returns ticket followed by its MAC.
@@ -76,13 +65,27 @@ func (k *TicketKey) Verify(sealed []byte) bool {
 	return hmac.Equal(expected[:], sealed[size:])
 }
 
+// computeMAC is RFC 2104 on the stack. crypto/hmac either allocates, or keeps a
+// state for each key and processor that costs more in cache misses than it saves.
 func (k *TicketKey) computeMAC(content []byte) [ticketMACSize]byte {
-	state := k.states.Get().(*macState)
-	state.mac.Reset()
-	state.mac.Write(content)
-	mac := [ticketMACSize]byte(state.mac.Sum(state.sum[:0]))
-	k.states.Put(state)
-	return mac
+	const innerPad, outerPad, commonTicketSize = 0x36, 0x5c, 192
+	var buffer [sha256.BlockSize + commonTicketSize]byte
+	inner := sha256.Sum256(append(k.appendPaddedSecret(buffer[:0], innerPad), content...))
+	outer := sha256.Sum256(append(k.appendPaddedSecret(buffer[:0], outerPad), inner[:]...))
+	return [ticketMACSize]byte(outer[:])
+}
+
+// appendPaddedSecret appends one block: the secret and zeros, each byte XORed with pad.
+func (k *TicketKey) appendPaddedSecret(buffer []byte, pad byte) []byte {
+	padWord := uint64(pad) * 0x0101010101010101
+	for offset := 0; offset < sha256.BlockSize; offset += 8 {
+		word := padWord
+		if offset < len(k.secret) {
+			word ^= binary.LittleEndian.Uint64(k.secret[offset:])
+		}
+		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+	}
+	return buffer
 }
 
 // ParseTicket decodes a sealed ticket without verifying it. The result does not alias sealed.

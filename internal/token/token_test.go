@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
 	"reflect"
 	"strings"
@@ -171,6 +173,19 @@ func FuzzVerifySession(f *testing.F) {
 			t.Errorf("accepted a session that was never issued: %+v", session)
 		}
 	})
+}
+
+func TestTicketMACIsHMAC(t *testing.T) {
+	key := deriveTestKey(1, 2, testCluster)
+	var content []byte
+	for size := range 600 {
+		reference := hmac.New(sha256.New, key.secret[:])
+		reference.Write(content)
+		if mac, expected := key.computeMAC(content), reference.Sum(nil)[:ticketMACSize]; !bytes.Equal(mac[:], expected) {
+			t.Fatalf("size=%d: mac=%x, expected %x", size, mac, expected)
+		}
+		content = append(content, byte(size))
+	}
 }
 
 func FuzzParseTicket(f *testing.F) {

@@ -62,6 +62,8 @@ type Conn struct {
 	lastReceived atomic.Int64
 	header       [headerSize]byte
 	received     *[]byte
+	// These two belong to the reader's goroutine. See SendReply.
+	writesReplies, hasReplies bool
 
 	// mutex is a leaf in every lock order.
 	mutex    sync.Mutex
@@ -132,7 +134,7 @@ func (c *Conn) SendWithin(maxDelay time.Duration, frameType FrameType, parts ...
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	payload, err := c.reserveFrame(frameType, size, c.limits.MaxQueueSize, maxDelay)
+	payload, err := c.reserveFrame(frameType, size, c.limits.MaxQueueSize, max(0, maxDelay))
 	if err != nil {
 		return err
 	}
@@ -148,6 +150,10 @@ func (c *Conn) SendMessage(message Message) error { return c.SendMessageWithin(0
 
 // SendMessageWithin is like SendMessage, with the maxDelay of SendWithin.
 func (c *Conn) SendMessageWithin(maxDelay time.Duration, message Message) error {
+	return c.queueMessage(max(0, maxDelay), message)
+}
+
+func (c *Conn) queueMessage(maxDelay time.Duration, message Message) error {
 	size := message.SizeVT()
 	c.mutex.Lock()
 	payload, err := c.reserveFrame(FrameMessage, size, 2*c.limits.MaxQueueSize, maxDelay)
@@ -190,10 +196,10 @@ func (c *Conn) reserveFrame(frameType FrameType, size, queueLimit int, maxDelay 
 	}
 	queue = append(binary.BigEndian.AppendUint32(queue, uint32(size)), byte(frameType))
 	*c.queue = queue[:len(queue)+size]
-	if maxDelay > 0 && len(*c.queue) < maxDelayedSize {
-		c.scheduleFlush(maxDelay)
-	} else {
+	if maxDelay == 0 || len(*c.queue) >= maxDelayedSize {
 		c.startFlush()
+	} else if maxDelay != untilNextRead {
+		c.scheduleFlush(maxDelay)
 	}
 	return (*c.queue)[len(queue):], nil
 }
@@ -250,11 +256,15 @@ func (c *Conn) flushQueue() {
 			}
 			return
 		}
-		_, err := c.transport.Write(*batch)
-		releaseBuffer(&sendBuffers, batch)
-		if err != nil {
-			c.Close()
-		}
+		c.writeBatch(batch)
+	}
+}
+
+func (c *Conn) writeBatch(batch *[]byte) {
+	_, err := c.transport.Write(*batch)
+	releaseBuffer(&sendBuffers, batch)
+	if err != nil {
+		c.Close()
 	}
 }
 

@@ -1,10 +1,9 @@
 package auth
 
 import (
-	"time"
-
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -13,13 +12,31 @@ import (
 
 // DialGrant is an allowed dial.
 type DialGrant struct {
-	Identity      store.Identity
-	Service       *apiv1.Service
-	SessionExpiry time.Time
+	Identity store.Identity
+	Service  ids.Service
+	// CloseAtMs is the session's expiry if the service closes circuits then, and otherwise 0.
+	CloseAtMs int64
 }
 
-// AuthorizeDial decides a dial that arrived through ingress.
-func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest) (DialGrant, error) {
+// Ingress caches who may use one router. It is not safe for concurrent use.
+type Ingress struct {
+	ID       ids.Router
+	version  uint64
+	audience policy.Audience
+}
+
+func (i *Ingress) authorize(state *State, identity *store.Identity) error {
+	if version := computeTargetVersion(state.Snapshot, apiv1.Kind_KIND_ROUTER); version != i.version {
+		i.version, i.audience = version, state.Snapshot.FindAudience(apiv1.Action_ACTION_USE_ROUTER, uint32(i.ID))
+	}
+	if i.audience.Includes(identity.Attributes) {
+		return nil
+	}
+	return state.authorizeRouterUse(identity, i.ID)
+}
+
+// AuthorizeDial decides a dial that arrived through ingress. It retains no string of request.
+func (a *Authority) AuthorizeDial(state *State, ingress *Ingress, request *wirev1.DialRequest) (DialGrant, error) {
 	if err := state.CheckLease(lease.Dial); err != nil {
 		return DialGrant{}, err
 	}
@@ -33,10 +50,14 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 	}
 	// A missing service and a forbidden one get the same answer, so that a device cannot list names.
 	service := a.services.find(state.Snapshot, request.Service)
-	if service == nil || !state.Snapshot.CanDial(identity.ID, ids.Service(service.Id)) {
+	if service == nil || !service.audience.Includes(identity.Attributes) && !state.Snapshot.CanDial(identity.ID, service.id) {
 		return DialGrant{}, state.NewError(apierror.PermissionDenied, "no dial policy allows identity %q to dial service %.256q", identity.Name, request.Service)
 	}
-	return DialGrant{Identity: identity, Service: service, SessionExpiry: expiry}, state.authorizeRouterUse(&identity, ingress)
+	grant := DialGrant{Identity: identity, Service: service.id}
+	if service.closeOnSessionExpiry {
+		grant.CloseAtMs = expiry.UnixMilli()
+	}
+	return grant, ingress.authorize(state, &identity)
 }
 
 // AuthorizeBind decides a bind through routerID. It needs no session and no lease.

@@ -34,9 +34,16 @@ type Authority struct {
 	credentials atomic.Pointer[pki.Credentials]
 	blocks      atomic.Pointer[Blocks]
 	signer      atomic.Pointer[signer]
+	limits      atomic.Pointer[versionedLimits]
 	sessions    *sessionCache
 	services    serviceIndex
 	beacons     beaconCache
+}
+
+// versionedLimits spares each decision several lookups of the settings by name.
+type versionedLimits struct {
+	version uint64
+	limits  lease.Limits
 }
 
 // signer caches the choice of signing key for one version of the membership.
@@ -63,8 +70,20 @@ func (a *Authority) SetBlocks(identities []ids.Identity) { a.blocks.Store(newBlo
 // ReadState returns the input of one decision. It takes no lock.
 func (a *Authority) ReadState() State {
 	// The lease vouches only for snapshots that were published before it was read.
-	status := a.lease.Status()
-	return State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
+	return a.ReadStateWithStatus(a.lease.Status())
+}
+
+// ReadStateWithStatus is ReadState without a reading of the clock. status must
+// come from a State that was read after the request arrived.
+func (a *Authority) ReadStateWithStatus(status lease.Status) State {
+	state := State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
+	cached, version := a.limits.Load(), state.Snapshot.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS)
+	if cached == nil || cached.version != version {
+		cached = &versionedLimits{version, state.Limits()}
+		a.limits.Store(cached)
+	}
+	state.limits = cached.limits
+	return state
 }
 
 // WaitForIndex returns a snapshot at minIndex or later, or STALE_REPLICA after a short wait.

@@ -2,7 +2,7 @@ package circuit
 
 import "github.com/wirrin-logistics/holdfast/internal/ids"
 
-// filterBitCount keeps both filters of a Scope in the L1 cache.
+// filterBitCount keeps the filters of a Scope in the L1 cache.
 const filterBitCount = 1 << 16
 
 // filter is a set of IDs with false positives.
@@ -14,12 +14,11 @@ func (f *filter) mayContain(id uint32) bool { return f[id%filterBitCount/64]&(1<
 // Scope selects the circuits that a configuration change may have revoked, so
 // that a sweep evaluates policy for those only. The zero Scope is empty.
 type Scope struct {
-	// minIndex, unless 0, selects the circuits that were authorized at or after it.
-	minIndex   uint64
 	all        bool
 	nonEmpty   bool
 	identities filter
 	services   filter
+	indexes    filter
 }
 
 // AddAll selects every circuit.
@@ -37,8 +36,14 @@ func (s *Scope) AddService(id ids.Service) {
 	s.nonEmpty = true
 }
 
-// AddAuthorizedAfter selects the circuits that were authorized at a greater index.
-func (s *Scope) AddAuthorizedAfter(index uint64) { s.minIndex, s.nonEmpty = index+1, true }
+// AddAuthorizedBetween selects the circuits that were authorized at an index
+// greater than after and less than before.
+func (s *Scope) AddAuthorizedBetween(after, before uint64) {
+	for index := after + 1; index < before && index-after <= filterBitCount; index++ {
+		s.indexes.add(uint32(index))
+		s.nonEmpty = true
+	}
+}
 
 // IsAll reports whether s selects every circuit.
 func (s *Scope) IsAll() bool { return s.all }
@@ -47,6 +52,6 @@ func (s *Scope) IsAll() bool { return s.all }
 func (s *Scope) IsEmpty() bool { return !s.nonEmpty }
 
 func (s *Scope) mayContain(entry *record) bool {
-	return s.all || s.minIndex != 0 && entry.index >= s.minIndex || s.identities.mayContain(uint32(entry.identity)) ||
+	return s.all || s.indexes.mayContain(uint32(entry.index)) || s.identities.mayContain(uint32(entry.identity)) ||
 		s.identities.mayContain(uint32(entry.host)) || s.services.mayContain(uint32(entry.service))
 }

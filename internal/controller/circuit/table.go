@@ -134,8 +134,9 @@ func (t *Table) ComputeDigest(belowEpoch ids.Epoch) uint64 {
 }
 
 // CollectRevoked applies checkAccess to the records in scope and to the
-// pending ones. It returns every revoked circuit, and how many are new.
-func (t *Table) CollectRevoked(scope *Scope, checkAccess AccessCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
+// pending ones. index is that of the snapshot behind checkAccess. It returns
+// every revoked circuit, and how many are new.
+func (t *Table) CollectRevoked(scope *Scope, index uint64, checkAccess AccessCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
 	if scope.IsEmpty() && t.pendingCount == 0 {
 		return nil, 0
 	}
@@ -154,6 +155,9 @@ func (t *Table) CollectRevoked(scope *Scope, checkAccess AccessCheck) (revoked [
 			if !wasRevoked {
 				newCount++
 			}
+		} else {
+			// The next sweep must know which snapshot last allowed the circuit.
+			entry.index = max(entry.index, index)
 		}
 	}
 	return revoked, newCount

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"strings"
+
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -38,7 +40,7 @@ func (g *Gateway) emitAudit(event AuditEvent) {
 	}
 }
 
-// auditDecision reports logins and denials.
+// auditDecision reports logins and denials. It does not retain service, which may alias a frame.
 func (g *Gateway) auditDecision(state *auth.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
 	event := AuditEvent{Kind: AuditDenial, Operation: operationNames[kind], Router: routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
@@ -48,6 +50,6 @@ func (g *Gateway) auditDecision(state *auth.State, kind operation, device *wirev
 		return
 	}
 	identity, _ := state.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
-	event.Identity, event.Service = identity.Name, service[:min(len(service), maxAuditedNameLength)]
+	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
 	g.emitAudit(event)
 }

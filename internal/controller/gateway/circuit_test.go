@@ -100,6 +100,28 @@ func TestDialRefusals(t *testing.T) {
 	f.expectError("cached token after its expiry", err, apierror.Unauthenticated)
 }
 
+func TestCachedDecisionsEndWithTheirCommit(t *testing.T) {
+	for name, transaction := range map[string]*apiv1.Transaction{
+		"dial policy":        newDeletion(apiv1.Kind_KIND_POLICY, "dial"),
+		"ingress policy":     newDeletion(apiv1.Kind_KIND_POLICY, "use-ingress"),
+		"deleted service":    newDeletion(apiv1.Kind_KIND_SERVICE, "legacy"),
+		"identity attribute": store.Put(&apiv1.Identity{Name: "device", Attributes: []string{"retired"}}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			ingress, _ := f.connectNetwork()
+			// The first dials fill the caches.
+			for range 50 {
+				must(ingress.sendDial(ingress.newDialRequest(deviceID, "legacy")))
+			}
+			dial := ingress.newDialRequest(deviceID, "legacy")
+			f.apply(transaction)
+			_, err := ingress.sendDial(dial)
+			f.expectError("dial after the commit", err, apierror.PermissionDenied)
+		})
+	}
+}
+
 func TestMissingPresenceAfterAStartIsRetryable(t *testing.T) {
 	f := newFixture(t)
 	f.gateway.startedAt = clock.ReadProcessClock().Add(testTimeout)
@@ -182,7 +204,7 @@ func TestRevokeRepeatsUntilRelease(t *testing.T) {
 func TestAccessGrantedAndLostBetweenSweeps(t *testing.T) {
 	f := newFixture(t)
 	ingress, _ := f.connectNetwork()
-	before := f.gateway.authority.ReadState()
+	changes := newChangeTracker(f.gateway.authority)
 	f.apply(store.Put(&apiv1.Identity{Name: "other", Attributes: []string{"other", "device"}}))
 	record := newRecord(must(ingress.sendDial(ingress.newDialRequest(otherID, "wms"))), 1)
 	f.apply(store.Put(&apiv1.Identity{Name: "other", Attributes: []string{"other"}}))
@@ -191,7 +213,7 @@ func TestAccessGrantedAndLostBetweenSweeps(t *testing.T) {
 	if err := table.Put(&circuit.Circuit{Access: auth.DecodeAccess(record.Access), Path: record.Path}, auth.Allowed); err != nil {
 		t.Fatal(err)
 	}
-	if revoked, _ := table.CollectRevoked(computeScope(&before, &after), f.gateway.newAccessCheck(&after, ingressID)); len(revoked) != 1 {
+	if revoked, _ := table.CollectRevoked(changes.takeScope(), after.Snapshot.Index(), f.gateway.newAccessCheck(&after, ingressID)); len(revoked) != 1 {
 		t.Errorf("revoked = %v, expected one circuit", revoked)
 	}
 }

@@ -9,8 +9,10 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -53,6 +55,11 @@ type connection struct {
 	// controller was not ready, and lacked the state to check its key.
 	ingress  *ingress
 	reporter *routing.Reporter
+
+	// access is guarded by the mutex of ingress.
+	access auth.Ingress
+	// dialStatus belongs to the reader's goroutine. It is that of the last inline dial.
+	dialStatus lease.Status
 
 	dialLane, repairLane, loginLane, lookupLane, backgroundLane schedule.Lane
 
@@ -107,6 +114,7 @@ func (c *connection) acceptHello(transport *tls.Conn) (err error) {
 	}
 	g := c.gateway
 	c.id, c.metrics = ids.Router(c.peer.ID), g.metrics.selectShard(c.peer.ID)
+	c.access.ID = c.id
 	timeout := time.AfterFunc(wire.HandshakeTimeout, c.wire.Close)
 	_, payload, err := c.wire.ReadFrame()
 	if timeout.Stop(); err != nil {
@@ -196,6 +204,10 @@ func (c *connection) readMessages() error {
 		if frameType != wire.FrameMessage || c.ingress == nil && len(payload) > maxUnverifiedSize {
 			continue
 		}
+		if c.ingress != nil && c.tryInlineDial(payload) {
+			continue
+		}
+		c.wire.FlushReplies()
 		received := &request{conn: c, arrivedAt: c.wire.LastReceived()}
 		if err := received.message.UnmarshalVT(payload); err != nil {
 			return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)

@@ -23,6 +23,7 @@ const (
 // dialBuffers holds what a dial would otherwise allocate. A reply that points
 // into it must be marshaled before it returns to the pool.
 type dialBuffers struct {
+	received borrowedDial
 	route    routing.Route
 	paths    [2]wirev1.Path
 	pathList [2]*wirev1.Path
@@ -38,23 +39,57 @@ var dialBufferPool = sync.Pool{New: func() any {
 	return buffers
 }}
 
+// tryInlineDial answers payload on the reader's goroutine and without allocating,
+// if it is a plain dial that need not wait in the scheduler.
+func (c *connection) tryInlineDial(payload []byte) bool {
+	buffers := dialBufferPool.Get().(*dialBuffers)
+	defer dialBufferPool.Put(buffers)
+	received, arrivedAt := &buffers.received, c.wire.LastReceived()
+	if !received.decode(payload) || received.requestID == 0 || !c.gateway.scheduler.AdmitInline(&c.dialLane, arrivedAt) {
+		return false
+	}
+	// The reply is queued under the mutex, for the reason given at runCircuitRequest.
+	c.ingress.mutex.Lock()
+	defer c.ingress.mutex.Unlock()
+	if c.ingress.conn != c {
+		return true
+	}
+	// The boot clock costs a system call, so the dials that arrived together share one reading.
+	var state auth.State
+	if c.wire.HasReplies() {
+		state = c.gateway.authority.ReadStateWithStatus(c.dialStatus)
+	} else {
+		state = c.gateway.authority.ReadState()
+		c.dialStatus = state.Status
+	}
+	reply := &buffers.message
+	reply.RequestId = received.requestID
+	err := c.openCircuit(&state, &received.request, buffers)
+	if err != nil {
+		reply = newErrorMessage(received.requestID, err)
+		c.gateway.auditDecision(&state, operationDial, &received.device, c.peer.Name, received.request.Service, err)
+	}
+	_ = c.wire.SendReply(reply)
+	c.metrics.observe(operationDial, err, arrivedAt)
+	return true
+}
+
 // openCircuit authorizes, routes and records a new circuit, and fills in
 // buffers.message. The caller holds the ingress's mutex.
 func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest, buffers *dialBuffers) error {
 	g := c.gateway
-	grant, err := g.authority.AuthorizeDial(state, c.id, dial)
+	grant, err := g.authority.AuthorizeDial(state, &c.access, dial)
 	if err != nil {
 		return err
 	}
-	service := ids.Service(grant.Service.Id)
-	route := &buffers.route
-	if *route, err = g.network.FindRoute(state, c.id, service, dial); err != nil {
+	service, route := grant.Service, &buffers.route
+	if *route, err = c.reporter.FindRoute(state, service, dial); err != nil {
 		if g.isWarmingUp() {
 			err = state.NewError(apierror.NotReady, "routers are still connecting: %v", err)
 		}
 		return err
 	}
-	key := g.network.FindTicketKey(route.Egress)
+	key := route.TicketKey
 	if key == nil {
 		return state.NewError(apierror.UnknownKey, "router_id=%d has no usable exchange key", route.Egress)
 	}
@@ -92,9 +127,7 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest, bu
 		HostId:             uint32(route.Host),
 		Binding:            uint64(route.Binding),
 		RoundTripUs:        route.Primary.RoundTripUs,
-	}
-	if grant.Service.CloseOnSessionExpiry {
-		ticket.SessionExpiryMs = grant.SessionExpiry.UnixMilli()
+		SessionExpiryMs:    grant.CloseAtMs,
 	}
 	buffers.reply.SealedTicket = key.AppendSealed(buffers.reply.SealedTicket[:0], &ticket)
 	return nil

@@ -116,7 +116,7 @@ func newFixture(t *testing.T) *fixture {
 	f.gateway = New(Options{Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Audit: f.recordAudit, Logger: slog.New(slog.DiscardHandler)})
 	listener := must(wire.TCP{}.Listen("127.0.0.1:0"))
 	f.address = listener.Addr().String()
-	go wire.ServeTLS(listener, f.controller.ServerTLS(wire.ProtocolControl), f.gateway.ServeConn)
+	go wire.ServeTLS(wire.ReplyListener{Listener: listener}, f.controller.ServerTLS(wire.ProtocolControl), f.gateway.ServeConn)
 	t.Cleanup(func() {
 		_ = listener.Close()
 		f.gateway.Close()

@@ -123,12 +123,13 @@ func New(options Options) *Gateway {
 		g.logger = slog.Default()
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	initial := g.authority.ReadState()
-	g.plan.Store(routing.NewPlan(initial.Snapshot))
+	changes := newChangeTracker(g.authority)
+	g.plan.Store(routing.NewPlan(g.store.Current()))
 	g.network.SetRouters(g.store)
 	g.tasks.Go(g.runStatusLoop)
 	g.tasks.Go(g.runConfigLoop)
-	g.tasks.Go(func() { g.runSweepLoop(initial) })
+	g.tasks.Go(func() { g.runOnChange(nil, maxSweepPause, changes.observeState) })
+	g.tasks.Go(func() { g.runSweepLoop(changes) })
 	return g
 }
 

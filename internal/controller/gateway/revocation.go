@@ -49,14 +49,45 @@ func (g *Gateway) revalidateAccesses(state *auth.State, egress ids.Router, reval
 	return reply, nil
 }
 
-// runSweepLoop revokes the circuits that each change after swept no longer allows.
-func (g *Gateway) runSweepLoop(swept auth.State) {
+// changeTracker accumulates the scope of the next sweep. It is safe for concurrent use.
+type changeTracker struct {
+	authority *auth.Authority
+	// mutex is a leaf.
+	mutex    sync.Mutex
+	observed auth.State
+	scope    *circuit.Scope
+}
+
+func newChangeTracker(authority *auth.Authority) *changeTracker {
+	return &changeTracker{authority: authority, observed: authority.ReadState(), scope: &circuit.Scope{}}
+}
+
+// observeState adds the changes since the last call. The more snapshots it
+// sees, the fewer circuits a sweep checks only because they are new.
+func (t *changeTracker) observeState() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.authority.ReadState()
+	extendScope(t.scope, &t.observed, &current)
+	t.observed = current
+}
+
+// takeScope returns the scope of every change since the last call.
+func (t *changeTracker) takeScope() *circuit.Scope {
+	t.observeState()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	scope := t.scope
+	t.scope = &circuit.Scope{}
+	return scope
+}
+
+// runSweepLoop revokes the circuits that the tracked changes no longer allow.
+func (g *Gateway) runSweepLoop(changes *changeTracker) {
 	var sweptAt time.Time
 	var recordCount atomic.Int64
 	g.runOnChange(g.sweepTrigger, maxSweepPause, func() {
-		current := g.authority.ReadState()
-		scope := computeScope(&swept, &current)
-		swept = current
+		scope := changes.takeScope()
 		if scope.IsEmpty() && time.Since(sweptAt) < revokeInterval {
 			return
 		}
@@ -80,8 +111,7 @@ func (g *Gateway) runSweepLoop(swept auth.State) {
 	})
 }
 
-func computeScope(previous, current *auth.State) *circuit.Scope {
-	scope := &circuit.Scope{}
+func extendScope(scope *circuit.Scope, previous, current *auth.State) {
 	revocations := current.Snapshot.RevocationsSince(previous.Snapshot)
 	if revocations.All {
 		scope.AddAll()
@@ -94,21 +124,20 @@ func computeScope(previous, current *auth.State) *circuit.Scope {
 	}
 	// Access that was granted and lost again between the two snapshots is in neither.
 	if current.Snapshot.AccessVersion() != previous.Snapshot.AccessVersion() {
-		scope.AddAuthorizedAfter(previous.Snapshot.Index())
+		scope.AddAuthorizedBetween(previous.Snapshot.Index(), current.Snapshot.Index())
 	}
 	if current.Blocks != previous.Blocks {
 		for id := range current.Blocks.All() {
 			scope.AddIdentity(id)
 		}
 	}
-	return scope
 }
 
 func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) (recordCount int) {
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
 	state := g.authority.ReadState()
-	revoked, newCount := router.table.CollectRevoked(scope, g.newAccessCheck(&state, router.id))
+	revoked, newCount := router.table.CollectRevoked(scope, state.Snapshot.Index(), g.newAccessCheck(&state, router.id))
 	if newCount > 0 {
 		g.countRevocations(state.Snapshot.Router(router.id).GetName(), newCount, state.Snapshot.Index())
 	}

@@ -34,11 +34,20 @@ type node struct {
 	exchangeKey []byte
 }
 
-func (n *node) computeTransitCost() int64 {
-	if n.draining {
-		return hopCostUs + drainingCostUs
+// transitRouter is small and stored by value, so that the core's routers stay in the cache.
+type transitRouter struct {
+	id     ids.Router
+	region int32
+	// cost is that of passing through the router.
+	cost int64
+}
+
+func newTransitRouter(router *node) transitRouter {
+	transit := transitRouter{id: router.id, region: int32(router.region), cost: hopCostUs}
+	if router.draining {
+		transit.cost += drainingCostUs
 	}
-	return hopCostUs
+	return transit
 }
 
 // coreEntry describes one ordered pair of transit routers.
@@ -61,7 +70,7 @@ type regionDistances struct {
 // an edge link rebuilds nothing.
 type graph struct {
 	nodes     map[ids.Router]*node
-	transits  []*node
+	transits  []transitRouter
 	coreIndex map[ids.Router]int
 	core      []coreEntry
 	// regions keeps its address for as long as the nodes and its content stay the same.
@@ -81,7 +90,7 @@ func newGraph(configs []*apiv1.Router, routers map[ids.Router]*routerState) *gra
 		if config.Transit {
 			added.coreIndex = len(layout.transits)
 			layout.coreIndex[id] = added.coreIndex
-			layout.transits = append(layout.transits, added)
+			layout.transits = append(layout.transits, newTransitRouter(added))
 		}
 		layout.nodes[id] = added
 	}
@@ -101,7 +110,7 @@ func (g *graph) withLinks(links map[linkKey]uint32) *graph {
 	for key, roundTripUs := range links {
 		first, second := g.coreIndex[key.first], g.coreIndex[key.second]
 		for _, ends := range [2][2]int{{first, second}, {second, first}} {
-			cost := int64(roundTripUs) + g.transits[ends[1]].computeTransitCost()
+			cost := int64(roundTripUs) + g.transits[ends[1]].cost
 			*result.readCore(ends[0], ends[1]) = coreEntry{cost: cost, next: int32(ends[1]), linkRoundTripUs: int32(roundTripUs)}
 		}
 	}
@@ -130,10 +139,10 @@ func (g *graph) computeRegionCosts() []int64 {
 	for region := range count {
 		costs[region*count+region] = 0
 	}
-	for _, from := range g.transits {
-		for _, to := range g.transits {
-			cost := &costs[from.region*count+to.region]
-			*cost = min(*cost, g.readCore(from.coreIndex, to.coreIndex).cost/jitterUs*jitterUs)
+	for fromIndex, from := range g.transits {
+		for toIndex, to := range g.transits {
+			cost := &costs[int(from.region)*count+int(to.region)]
+			*cost = min(*cost, g.readCore(fromIndex, toIndex).cost/jitterUs*jitterUs)
 		}
 	}
 	return costs

@@ -47,6 +47,8 @@ type reachability struct {
 	incarnation ids.Incarnation
 	// uplinks is empty for a transit router.
 	uplinks []uplink
+	// inlineUplinks backs a short list, which saves each dial two cache misses.
+	inlineUplinks [defaultUplinkCount]uplink
 }
 
 // routerState is guarded by Network.mutex, except for its atomic fields.
@@ -168,6 +170,7 @@ func (n *Network) reindexLinks() {
 type Reporter struct {
 	network *Network
 	router  *routerState
+	origin  origin
 }
 
 // Connect records a router's Hello. It returns nil if SetRouters has not seen
@@ -322,7 +325,7 @@ func (n *Network) refreshRouter(router *routerState) {
 	alive := router.reporter != nil || n.inferIncarnation(router)
 	next := &reachability{alive: alive, incarnation: router.incarnation}
 	if !router.transit {
-		next.uplinks = n.listUplinks(router)
+		next.uplinks = append(next.inlineUplinks[:0], n.listUplinks(router)...)
 	}
 	previous := router.reachability.Swap(next)
 	if next.alive != previous.alive {

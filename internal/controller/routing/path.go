@@ -54,9 +54,13 @@ type attachment struct {
 }
 
 type endpoint struct {
-	node        *node
-	attachments [maxUplinkCount]attachment
+	node *node
+	// id, region and isTransit repeat node, so that a cached endpoint need not load it.
+	id          ids.Router
+	region      int
+	isTransit   bool
 	count       int
+	attachments [maxUplinkCount]attachment
 }
 
 // pathFinder finds paths between one ingress and one egress.
@@ -66,8 +70,8 @@ type pathFinder struct {
 }
 
 func (g *graph) attachEndpoint(end *endpoint, router *node, reachable *reachability) {
-	end.node, end.count = router, 0
-	if router.coreIndex >= 0 {
+	end.node, end.id, end.region, end.isTransit, end.count = router, router.id, router.region, router.coreIndex >= 0, 0
+	if end.isTransit {
 		end.attachments[0], end.count = attachment{coreIndex: router.coreIndex}, 1
 		return
 	}
@@ -80,23 +84,23 @@ func (g *graph) attachEndpoint(end *endpoint, router *node, reachable *reachabil
 }
 
 func (f *pathFinder) allowsEntry(entry attachment, limits *constraints) bool {
-	return f.ingress.node.coreIndex >= 0 || limits.allowsHop(uint32(f.ingress.node.id), uint32(f.graph.transits[entry.coreIndex].id))
+	return f.ingress.isTransit || limits.allowsHop(uint32(f.ingress.id), uint32(f.graph.transits[entry.coreIndex].id))
 }
 
 func (f *pathFinder) allowsExit(exit attachment, limits *constraints) bool {
-	if f.egress.node.coreIndex >= 0 {
+	if f.egress.isTransit {
 		return true
 	}
 	transit := uint32(f.graph.transits[exit.coreIndex].id)
 	// The first check covers the exit as an inner router, whichever hop leads to it.
-	return limits.allowsHop(0, transit) && limits.allowsHop(transit, uint32(f.egress.node.id))
+	return limits.allowsHop(0, transit) && limits.allowsHop(transit, uint32(f.egress.id))
 }
 
 // findPath compares the precomputed core path of each pair of attachments. It
 // searches the core only if limits excludes all of those.
 func (f *pathFinder) findPath(limits *constraints) Path {
 	if f.ingress.node == f.egress.node {
-		return Path{routers: [circuit.MaxPathLength]uint32{uint32(f.ingress.node.id)}, length: 1}
+		return Path{routers: [circuit.MaxPathLength]uint32{uint32(f.ingress.id)}, length: 1}
 	}
 	var exitBuffer [maxUplinkCount]attachment
 	exits := exitBuffer[:0]
@@ -111,7 +115,7 @@ func (f *pathFinder) findPath(limits *constraints) Path {
 		if !f.allowsEntry(entry, limits) {
 			continue
 		}
-		entryCost := int64(entry.roundTripUs) + f.graph.transits[entry.coreIndex].computeTransitCost()
+		entryCost := int64(entry.roundTripUs) + f.graph.transits[entry.coreIndex].cost
 		for _, exit := range exits {
 			cost := entryCost + f.graph.readCore(entry.coreIndex, exit.coreIndex).cost + int64(exit.roundTripUs)
 			if cost >= bestCost {
@@ -138,8 +142,8 @@ func (f *pathFinder) findPath(limits *constraints) Path {
 func (f *pathFinder) buildPath(entry, exit attachment, successors []int, limits *constraints) Path {
 	path := Path{RoundTripUs: entry.roundTripUs + exit.roundTripUs}
 	routers := path.routers[:0]
-	if f.ingress.node.coreIndex < 0 {
-		routers = append(routers, uint32(f.ingress.node.id))
+	if !f.ingress.isTransit {
+		routers = append(routers, uint32(f.ingress.id))
 	}
 	routers = append(routers, uint32(f.graph.transits[entry.coreIndex].id))
 	for current := entry.coreIndex; current != exit.coreIndex; {
@@ -154,8 +158,8 @@ func (f *pathFinder) buildPath(entry, exit attachment, successors []int, limits 
 		path.RoundTripUs += uint32(f.graph.readCore(current, next).linkRoundTripUs)
 		routers, current = append(routers, nextID), next
 	}
-	if f.egress.node.coreIndex < 0 {
-		routers = append(routers, uint32(f.egress.node.id))
+	if !f.egress.isTransit {
+		routers = append(routers, uint32(f.egress.id))
 	}
 	path.length = len(routers)
 	return path
@@ -168,7 +172,7 @@ func (f *pathFinder) searchCore(exits []attachment, limits *constraints) Path {
 	successors, settled := make([]int, len(transits)), make([]bool, len(transits))
 	exitOf := make([]attachment, len(transits))
 	for _, exit := range exits {
-		costs[exit.coreIndex] = int64(exit.roundTripUs) + transits[exit.coreIndex].computeTransitCost()
+		costs[exit.coreIndex] = int64(exit.roundTripUs) + transits[exit.coreIndex].cost
 		exitOf[exit.coreIndex] = exit
 	}
 	for {
@@ -184,7 +188,7 @@ func (f *pathFinder) searchCore(exits []attachment, limits *constraints) Path {
 		settled[nearest] = true
 		for i, transit := range transits {
 			roundTripUs := f.graph.readCore(nearest, i).linkRoundTripUs
-			cost := costs[nearest] + int64(roundTripUs) + transit.computeTransitCost()
+			cost := costs[nearest] + int64(roundTripUs) + transit.cost
 			if roundTripUs >= 0 && cost < costs[i] && limits.allowsHop(uint32(transit.id), uint32(transits[nearest].id)) {
 				costs[i], successors[i], exitOf[i] = cost, nearest, exitOf[nearest]
 			}

@@ -16,7 +16,9 @@ type Route struct {
 	EgressIncarnation ids.Incarnation
 	Host              ids.Identity
 	Binding           ids.Binding
-	Primary           Path
+	// TicketKey is nil if the egress has no usable exchange key.
+	TicketKey *token.TicketKey
+	Primary   Path
 	// Backup shares no inner router with Primary. It may be empty.
 	Backup Path
 }
@@ -29,25 +31,57 @@ type routeSearch struct {
 	avoidBindings []uint64
 	// foundTerminator distinguishes NO_PATH from NO_TERMINATOR.
 	foundTerminator bool
-	route           Route
+	// ingress is the state of finder.ingress.node.
+	ingress *routerState
+	route   Route
+}
+
+// origin caches an ingress's attachment to one graph.
+type origin struct {
+	graph     *graph
+	reachable *reachability
+	state     *routerState
+	// endpoint has a nil node if graph lacks the router.
+	endpoint endpoint
+}
+
+func (o *origin) refresh(layout *graph, id ids.Router) {
+	if o.graph == layout && (o.state == nil || o.state.reachability.Load() == o.reachable) {
+		return
+	}
+	*o = origin{graph: layout}
+	if router := layout.nodes[id]; router != nil {
+		o.state, o.reachable = router.state, router.state.reachability.Load()
+		layout.attachEndpoint(&o.endpoint, router, o.reachable)
+	}
 }
 
 // FindRoute chooses a terminator of service by precedence, nearness and load,
 // and the paths to it. It uses request only for its binding and its hints.
 func (n *Network) FindRoute(state *auth.State, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
+	return n.findRoute(state, &origin{}, ingressID, service, request)
+}
+
+// FindRoute is Network.FindRoute from r's router, with fewer cache misses. Calls must not overlap.
+func (r *Reporter) FindRoute(state *auth.State, service ids.Service, request *wirev1.DialRequest) (Route, error) {
+	return r.network.findRoute(state, &r.origin, r.router.id, service, request)
+}
+
+func (n *Network) findRoute(state *auth.State, from *origin, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
 	layout := n.graph.Load()
+	from.refresh(layout, ingressID)
 	search := routeSearch{
 		state:         state,
-		finder:        pathFinder{graph: layout},
+		finder:        pathFinder{graph: layout, ingress: from.endpoint},
+		ingress:       from.state,
 		avoidLinks:    limitHints(request.GetAvoidLinks()),
 		avoidEgresses: limitHints(request.GetAvoidEgresses()),
 		avoidBindings: limitHints(request.GetAvoidBindings()),
 	}
-	terminators, ingress := n.readSelection(layout, state.Snapshot, service), layout.nodes[ingressID]
-	if terminators != nil && ingress != nil {
-		layout.attachEndpoint(&search.finder.ingress, ingress, ingress.state.reachability.Load())
+	if terminators := n.readSelection(layout, state.Snapshot, service); terminators != nil && from.state != nil {
 		for more := true; more; more = search.dropHint() {
 			if search.trySelection(terminators, bindingKey{ids.Identity(request.GetHostId()), ids.Binding(request.GetBinding())}) {
+				search.route.TicketKey = n.readTicketKey(search.finder.egress.node)
 				return search.route, nil
 			}
 		}
@@ -79,9 +113,9 @@ func (s *routeSearch) trySelection(terminators *selection, required bindingKey) 
 		bound := terminators.byBinding[required]
 		return bound != nil && s.tryGroup(bound)
 	}
-	ingress := s.finder.ingress.node
+	ingress := &s.finder.ingress
 	var local *group
-	if ingress.state.hasHosted.Load() {
+	if s.ingress.hasHosted.Load() {
 		local = terminators.byRouter[ingress.id]
 	}
 	ordered := terminators.listGroups(ingress.region)
@@ -112,7 +146,7 @@ func (s *routeSearch) tryGroup(members *group) bool {
 }
 
 func (s *routeSearch) tryCandidate(member *candidate) bool {
-	reachable := member.node.state.reachability.Load()
+	reachable := member.state.reachability.Load()
 	if !reachable.alive || slices.Contains(s.avoidEgresses, uint32(member.router)) || slices.Contains(s.avoidBindings, uint64(member.binding)) {
 		return false
 	}
@@ -136,6 +170,10 @@ func (n *Network) FindTicketKey(egress ids.Router) *token.TicketKey {
 	if router == nil {
 		return nil
 	}
+	return n.readTicketKey(router)
+}
+
+func (n *Network) readTicketKey(router *node) *token.TicketKey {
 	key := router.ticketKey.Load()
 	if key == nil {
 		key, _ = token.DeriveTicketKey(n.exchangeKey, router.exchangeKey, n.clusterID)

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -36,7 +37,11 @@ func newRouter(id uint32, region string, transit bool) *apiv1.Router {
 }
 
 func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testNetwork {
-	n := &testNetwork{Network: NewNetwork(nil, ""), t: t, store: store.New(), reporters: map[uint32]*Reporter{}}
+	exchangeKey, err := ecdh.X25519().NewPrivateKey(newKey(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &testNetwork{Network: NewNetwork(exchangeKey, ""), t: t, store: store.New(), reporters: map[uint32]*Reporter{}}
 	all := &apiv1.Selector{All: true}
 	objects := []proto.Message{
 		&apiv1.Service{Id: testService, Name: "wms"},
@@ -91,7 +96,7 @@ func (n *testNetwork) bindHost(id uint32) {
 }
 
 func (n *testNetwork) findRoute(ingress uint32, request *wirev1.DialRequest) (Route, error) {
-	return n.FindRoute(&auth.State{Snapshot: n.store.Current(), Blocks: &auth.Blocks{}}, ids.Router(ingress), testService, request)
+	return n.reporters[ingress].FindRoute(&auth.State{Snapshot: n.store.Current(), Blocks: &auth.Blocks{}}, testService, request)
 }
 
 func (n *testNetwork) expectEgress(description string, ingress uint32, request *wirev1.DialRequest, expected ids.Router) {

@@ -46,6 +46,8 @@ func readSettings(snapshot *store.Snapshot, announced *terminator) (terminatorSe
 type candidate struct {
 	terminator
 	node *node
+	// state is that of node.
+	state *routerState
 	// allowedIndex is the last log index at which policy was found to allow the host. It is accessed atomically.
 	allowedIndex uint64
 }
@@ -97,8 +99,8 @@ func (g *group) pickIndex() int {
 	}
 	first := rand.IntN(count)
 	second := (first + 1 + rand.IntN(count-1)) % count
-	firstLoad := uint64(g.candidates[first].node.state.circuitCount.Load()) + baseLoad
-	secondLoad := uint64(g.candidates[second].node.state.circuitCount.Load()) + baseLoad
+	firstLoad := uint64(g.candidates[first].state.circuitCount.Load()) + baseLoad
+	secondLoad := uint64(g.candidates[second].state.circuitCount.Load()) + baseLoad
 	if rand.Uint64N(firstLoad+secondLoad) < secondLoad {
 		return first
 	}
@@ -116,14 +118,21 @@ type selection struct {
 	// regions and settingsVersion identify the inputs other than presence.
 	regions         *regionDistances
 	settingsVersion uint64
+	// orders caches listGroups for each region. inlineOrders backs a short list.
+	orders       []atomic.Pointer[groupOrder]
+	inlineOrders [3]atomic.Pointer[groupOrder]
 
 	groups map[groupKey]*group
 	// byRouter holds each router's terminators of the best priority.
 	byRouter map[ids.Router]*group
 	// byBinding includes disabled terminators, so that their streams can resume.
 	byBinding map[bindingKey]*group
-	// orders caches listGroups for each region.
-	orders []atomic.Pointer[[]group]
+}
+
+// groupOrder is one allocation, unless it has more groups than inline holds.
+type groupOrder struct {
+	groups []group
+	inline [2]group
 }
 
 // readSelection returns nil if the service has no announced terminator.
@@ -156,8 +165,8 @@ func buildSelection(layout *graph, snapshot *store.Snapshot, service *serviceSta
 		groups:    map[groupKey]*group{},
 		byRouter:  map[ids.Router]*group{},
 		byBinding: map[bindingKey]*group{},
-		orders:    make([]atomic.Pointer[[]group], layout.regions.count),
 	}
+	result.orders = slices.Grow(result.inlineOrders[:0], layout.regions.count)[:layout.regions.count]
 	for announced := range service.terminators {
 		router := layout.nodes[announced.router]
 		settings, configured := readSettings(snapshot, announced)
@@ -168,7 +177,7 @@ func buildSelection(layout *graph, snapshot *store.Snapshot, service *serviceSta
 		if router.draining {
 			key.rank += len(precedenceRanks)
 		}
-		member := candidate{terminator: *announced, node: router}
+		member := candidate{terminator: *announced, node: router, state: router.state}
 		addIfBest(result.byBinding, bindingKey{announced.host, announced.binding}, groupKey{}, member)
 		if !settings.GetDisabled() {
 			addIfBest(result.groups, key, key, member)
@@ -192,14 +201,16 @@ func addIfBest[K comparable](groups map[K]*group, index K, key groupKey, member 
 // region. Each cost includes the distance.
 func (s *selection) listGroups(region int) []group {
 	if cached := s.orders[region].Load(); cached != nil {
-		return *cached
+		return cached.groups
 	}
-	ordered := make([]group, 0, len(s.groups))
+	order := &groupOrder{}
+	ordered := order.inline[:0]
 	for member := range maps.Values(s.groups) {
 		ordered = append(ordered, *member)
 		ordered[len(ordered)-1].cost += s.regions.costs[region*s.regions.count+member.region]
 	}
 	slices.SortFunc(ordered, func(a, b group) int { return comparePriorities(a.priority, b.priority) })
-	s.orders[region].Store(&ordered)
+	order.groups = ordered
+	s.orders[region].Store(order)
 	return ordered
 }

@@ -30,6 +30,14 @@ func (s *Snapshot) allows(action apiv1.Action, identityID, targetID uint32) bool
 	return isActive && target.ID != 0 && s.rules.Allows(action, identity, target)
 }
 
+// FindAudience returns identities that may perform action on targetID unless they are blocked.
+func (s *Snapshot) FindAudience(action apiv1.Action, targetID uint32) policy.Audience {
+	if target := s.findEntity(getTargetKind(action), targetID); target.ID != 0 {
+		return s.rules.FindAudience(action, target)
+	}
+	return policy.Audience{}
+}
+
 // View returns the services that identity may dial, or nil if it is absent or blocked.
 func (s *Snapshot) View(identity ids.Identity) *policy.View {
 	entity, isActive := s.identities.findEntity(uint32(identity))

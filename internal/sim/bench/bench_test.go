@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
-	for _, arguments := range []string{"dial", "login", "login --https", "lookup", "write"} {
+	for _, arguments := range []string{"dial", "dial --survivors 2 --roofline=false", "login", "login --https", "lookup", "write"} {
 		t.Run(arguments, func(t *testing.T) {
 			var output bytes.Buffer
 			if err := executeCommand(&output, strings.Fields("bench "+arguments+" --cpus 1024 --scale 0.002 --rate 30 --duration 1s -o json")...); err != nil {
@@ -65,7 +65,7 @@ func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
-	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial -o csv"} {
+	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial --survivors 0", "dial -o csv"} {
 		if executeCommand(io.Discard, strings.Fields("bench "+arguments)...) == nil {
 			t.Errorf("bench %s: expected an error", arguments)
 		}

@@ -40,8 +40,8 @@ type cluster struct {
 	// address is that of the first controller.
 	address string
 	admin   *client.Client
-	// sessionKey is the public half of the first controller's signing key.
-	sessionKey ed25519.PublicKey
+	// signingKey is that of the first controller.
+	signingKey ed25519.PrivateKey
 }
 
 func buildPlan(scale float64, seed uint64) (*plan.Plan, error) {
@@ -85,7 +85,7 @@ func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 	if c.Cluster, err = provision.NewCluster(deployment); err != nil {
 		return nil, err
 	}
-	c.address, c.sessionKey = c.Admin.Controllers[0], c.Controllers[0].SigningKey(1).Public().(ed25519.PublicKey)
+	c.address, c.signingKey = c.Admin.Controllers[0], c.Controllers[0].SigningKey(1)
 	files, err := c.Save(filepath.Join(b.directory, "cluster"))
 	if err != nil {
 		return nil, err
@@ -100,7 +100,7 @@ func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 	if c.admin, err = client.New(c.Admin, client.Options{}); err != nil {
 		return nil, err
 	}
-	err = retry(ctx, func() error {
+	err = retryUntilSuccess(ctx, func() error {
 		_, err := c.admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Linearizable: true})
 		return err
 	})
@@ -110,8 +110,8 @@ func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 	return c, nil
 }
 
-// retry repeats a step of set-up until it succeeds or setUpTimeout has passed.
-func retry(ctx context.Context, attempt func() error) error {
+// retryUntilSuccess repeats a step of set-up until it succeeds or setUpTimeout has passed.
+func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	for deadline := time.Now().Add(setUpTimeout); ; {
 		err := attempt()
 		if err == nil || time.Now().After(deadline) || !process.Sleep(ctx, 100*time.Millisecond) {
@@ -142,7 +142,7 @@ func (b *benchmark) loadConfiguration(ctx context.Context) error {
 	}
 	applyBatch := func(objects []*apiv1.Object) error {
 		request := &apiv1.ApplyRequest{RequestId: client.NewRequestID(), Transaction: &apiv1.Transaction{Puts: objects}}
-		return retry(ctx, func() error {
+		return retryUntilSuccess(ctx, func() error {
 			_, err := b.cluster.admin.Apply(ctx, request)
 			return err
 		})
@@ -170,7 +170,7 @@ func (b *benchmark) loadConfiguration(ctx context.Context) error {
 
 // verifySession checks a token that was issued to identity with publicKey.
 func (c *cluster) verifySession(encoded string, identity uint32, publicKey ed25519.PublicKey) error {
-	session, err := token.VerifySession(encoded, c.Root.ClusterID, func(token.KeyID) ed25519.PublicKey { return c.sessionKey })
+	session, err := token.VerifySession(encoded, c.Root.ClusterID, func(token.KeyID) ed25519.PublicKey { return c.signingKey.Public().(ed25519.PublicKey) })
 	if err != nil {
 		return err
 	}

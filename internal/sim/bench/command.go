@@ -4,15 +4,15 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/goccy/go-yaml"
 	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 )
 
 const (
@@ -31,14 +31,16 @@ type options struct {
 	seed     uint64
 	// circuitCount is negative for the scaled reference value.
 	circuitCount int
-	rate         float64
-	duration     time.Duration
-	overload     bool
-	https        bool
-	roofline     bool
-	profileFile  string
-	format       string
-	logger       *slog.Logger
+	// survivorCount is the number of controllers that share the load, of which one runs.
+	survivorCount int
+	rate          float64
+	duration      time.Duration
+	overload      bool
+	https         bool
+	roofline      bool
+	profileFile   string
+	format        string
+	logger        *slog.Logger
 }
 
 // NewCommand returns the bench command. It must be mounted at the root, because
@@ -59,7 +61,8 @@ func NewCommand() *cobra.Command {
 	}
 	settings.bindCommand(command, (*benchmark).measureHoldfast)
 	flags := command.Flags()
-	flags.IntVar(&settings.circuitCount, "circuits", -1, "live circuits; -1 means 2 million times the scale")
+	flags.IntVar(&settings.circuitCount, "circuits", -1, "live circuits; -1 means 2 million times the scale, divided by --survivors")
+	flags.IntVar(&settings.survivorCount, "survivors", 1, "give the controller every connection, but only its share of the circuits and background logins")
 	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
 	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also search the rate of a bare TLS server")
 	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file")
@@ -77,6 +80,7 @@ func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, conte
 		}
 		return writeResult(command.OutOrStdout(), o.format, result)
 	}
+	o.survivorCount = 1
 	flags := command.Flags()
 	flags.IntVar(&o.cpuCount, "cpus", 8, "processors for the controller; for write, all five members share them")
 	flags.Float64Var(&o.scale, "scale", 1, "multiplies the reference population; routers grow to 10,000 at scale 10")
@@ -91,6 +95,8 @@ func (o *options) validate() error {
 	switch {
 	case o.cpuCount < 1:
 		return fmt.Errorf("--cpus=%d must be at least 1", o.cpuCount)
+	case o.survivorCount < 1:
+		return fmt.Errorf("--survivors=%d must be at least 1", o.survivorCount)
 	case !(o.scale >= minScale && o.scale <= maxScale):
 		return fmt.Errorf("--scale=%v must be between %v and %v", o.scale, minScale, maxScale)
 	case !(o.rate >= 0 && o.rate <= maxRate):
@@ -123,6 +129,9 @@ type result struct {
 	Attempted         int64    `json:"attempted"`
 	Failed            int64    `json:"failed"`
 	GeneratorLagP99Ms *float64 `json:"generator_lag_p99_ms"`
+	// These two describe the logins that run beside dials and lookups.
+	BackgroundLoginsPerSecond float64  `json:"background_logins_per_second,omitempty"`
+	BackgroundLoginP99Ms      *float64 `json:"background_login_p99_ms,omitempty"`
 	// RSSBytes is the greatest sample during the measurement. PeakRSSBytes also covers set-up and the search.
 	RSSBytes          uint64  `json:"rss_bytes"`
 	PeakRSSBytes      uint64  `json:"peak_rss_bytes"`
@@ -138,11 +147,10 @@ type result struct {
 }
 
 // writeResult prints YAML for the table format too, which is one figure per line.
-func writeResult(output io.Writer, format string, measured *result) error {
-	if format != "json" {
-		return yaml.NewEncoder(output).Encode(measured)
+func writeResult(destination io.Writer, format string, measured *result) error {
+	encoding := output.YAML
+	if format == "json" {
+		encoding = output.JSON
 	}
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(measured)
+	return encoding.Write(destination, measured, nil)
 }

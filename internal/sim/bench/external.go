@@ -45,7 +45,7 @@ func (e *Environment) StartServer(ctx context.Context, executable string, argume
 
 // WaitUntilReady repeats probe until it succeeds. Its error includes the first server's output.
 func (e *Environment) WaitUntilReady(ctx context.Context, probe func() error) error {
-	if err := retry(ctx, probe); err != nil {
+	if err := retryUntilSuccess(ctx, probe); err != nil {
 		return errors.Join(err, e.benchmark.cluster.servers[0].readLog())
 	}
 	return nil

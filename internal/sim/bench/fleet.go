@@ -109,7 +109,7 @@ func (f *fleet) forEachRouter(ctx context.Context, task func(context.Context, *r
 
 func (f *fleet) connect(ctx context.Context, address string) error {
 	return f.forEachRouter(ctx, func(ctx context.Context, r *router) error {
-		return retry(ctx, func() error { return r.connect(ctx, address) })
+		return retryUntilSuccess(ctx, func() error { return r.connect(ctx, address) })
 	})
 }
 
@@ -167,7 +167,7 @@ func (f *fleet) announcePresence(ctx context.Context) error {
 
 // loginDevices gives every device a real session.
 func (f *fleet) loginDevices(ctx context.Context) error {
-	err := retry(ctx, func() error {
+	err := retryUntilSuccess(ctx, func() error {
 		if f.beacon.Load() == nil {
 			return errors.New("the controller has sent no beacon")
 		}

@@ -2,11 +2,16 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
@@ -16,8 +21,9 @@ const (
 	// ratePerSender is well below what one goroutine can send.
 	ratePerSender = 25_000
 	// minSendPause bounds a sender's timer wake-ups. It adds up to that much latency.
-	minSendPause = 200 * time.Microsecond
-	drainTimeout = 30 * time.Second
+	minSendPause   = 200 * time.Microsecond
+	drainTimeout   = 30 * time.Second
+	maxGarbageSize = 12 << 30
 )
 
 // stream starts one operation without blocking. It is safe for concurrent use.
@@ -32,6 +38,8 @@ type backgroundStream struct {
 type load struct {
 	measured   stream
 	background []backgroundStream
+	// logins is a background stream whose latency is reported. Its rate may be 0.
+	logins backgroundStream
 	// initialRate is where a search starts, per processor of the server.
 	initialRate float64
 	// statusGap, if set, is the longest time between two Status messages on one connection.
@@ -45,6 +53,7 @@ type phase struct {
 
 // offerLoad runs phases back to back, and waits for every answer.
 func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase) (*recorder, error) {
+	defer suspendCollections()()
 	var duration time.Duration
 	for _, next := range phases {
 		duration += next.duration
@@ -52,7 +61,7 @@ func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase
 	var senders sync.WaitGroup
 	var recorders []*recorder
 	startedAt := clock.ReadProcessClock().Add(10 * time.Millisecond)
-	startStream := func(issue stream, phases []phase) {
+	startStream := func(issue stream, phases []phase) *recorder {
 		outcomes := &recorder{startedAt: startedAt, windows: make([]window, duration/windowLength+1)}
 		recorders = append(recorders, outcomes)
 		senderCount := 1 + int(phases[0].rate/ratePerSender)
@@ -61,8 +70,12 @@ func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase
 			random := b.cluster.plan.NewRandom("arrivals", b.senderCount)
 			senders.Go(func() { runSender(ctx, issue, outcomes, random, phases, senderCount) })
 		}
+		return outcomes
 	}
-	startStream(offered.measured, phases)
+	measured := startStream(offered.measured, phases)
+	if offered.logins.rate > 0 {
+		measured.logins = startStream(offered.logins.stream, []phase{{offered.logins.rate, duration}})
+	}
 	for _, other := range offered.background {
 		startStream(other.stream, []phase{{other.rate, duration}})
 	}
@@ -78,7 +91,35 @@ func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase
 			return nil, *err
 		}
 	}
-	return recorders[0], ctx.Err()
+	return measured, ctx.Err()
+}
+
+// suspendCollections collects garbage now, and then only when the heap has grown
+// by half of the available memory, at most maxGarbageSize. A collection delays
+// the senders and readers by tens of milliseconds, which would count as the server's latency.
+func suspendCollections() (resume func()) {
+	memory, err := readAvailableMemory()
+	if err != nil {
+		return func() {}
+	}
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	percent := min(memory/2, maxGarbageSize) * 100 / stats.HeapAlloc
+	previous := debug.SetGCPercent(max(generatorGCPercent, int(percent)))
+	return func() { debug.SetGCPercent(previous) }
+}
+
+func readAvailableMemory() (uint64, error) {
+	filesystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	memory, err := filesystem.Meminfo()
+	if err != nil || memory.MemAvailableBytes == nil {
+		return 0, errors.Join(errors.New("read MemAvailable"), err)
+	}
+	return *memory.MemAvailableBytes, nil
 }
 
 // runSender issues one of senderCount independent Poisson processes.

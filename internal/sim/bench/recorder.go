@@ -63,6 +63,15 @@ type recorder struct {
 	shedCount       atomic.Int64
 	pendingCount    atomic.Int64
 	wrongAnswer     atomic.Pointer[error]
+	// logins is the recorder of the background logins that ran beside this stream, or nil.
+	logins *recorder
+}
+
+func (r *recorder) countAttempted() (count int64) {
+	for i := range r.windows {
+		count += r.windows[i].attemptedCount.Load()
+	}
+	return count
 }
 
 // operation is one request in flight.

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/token"
@@ -20,11 +22,14 @@ const forbiddenDialInterval = 750
 // verifier returns nil if reply and err are the right answer.
 type verifier func(reply *wirev1.ControllerMessage, err error) error
 
-// newStream draws devices uniformly. The plan places them on routers with the scenario's skew.
+type requestBuilder func(*device, *rand.Rand) (*wirev1.RouterMessage, verifier)
+
 func (f *fleet) newStream(kind string) stream {
-	buildRequest := map[string]func(*device, *rand.Rand) (*wirev1.RouterMessage, verifier){
-		kindDial: f.buildDial, kindLogin: f.buildLogin, kindLookup: f.buildLookup,
-	}[kind]
+	return f.newRequestStream(kind, map[string]requestBuilder{kindDial: f.buildDial, kindLogin: f.buildLogin, kindLookup: f.buildLookup}[kind])
+}
+
+// newRequestStream draws devices uniformly. The plan places them on routers with the scenario's skew.
+func (f *fleet) newRequestStream(kind string, buildRequest requestBuilder) stream {
 	return func(random *rand.Rand, started operation) {
 		member := &f.devices[random.IntN(len(f.devices))]
 		request, verify := buildRequest(member, random)
@@ -107,6 +112,19 @@ func (f *fleet) buildDial(member *device, random *rand.Rand) (*wirev1.RouterMess
 		member.router.addCircuit(sequence)
 		return f.verifyTicket(reply.GetDial().GetSealedTicket(), member, service, sequence)
 	}
+}
+
+// buildDialWithNewToken presents a token that the controller has not seen, as if another one had issued it.
+func (f *fleet) buildDialWithNewToken(member *device, random *rand.Rand) (*wirev1.RouterMessage, verifier) {
+	request, verify := f.buildDial(member, random)
+	issuer, now := f.cluster.Controllers[0], time.UnixMilli(f.beacon.Load().TimeMs)
+	key := token.SigningKey{ID: token.KeyID{Controller: ids.Controller(issuer.ID), Key: 1}, Private: f.cluster.signingKey}
+	// After an error the token is empty, and verify reports the denial.
+	request.GetDial().Token, _ = token.IssueSession(key, token.Session{
+		ClusterID: f.cluster.Root.ClusterID, IdentityID: member.Identity, IdentityName: member.Name(), PublicKey: member.getPublicKey(),
+		IssuedAt: now, ExpiresAt: now.Add(token.MaxSessionLifetime / 2),
+	})
+	return request, verify
 }
 
 // verifyTicket checks the MAC as the egress would, and every field against the plan.

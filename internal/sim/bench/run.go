@@ -15,7 +15,7 @@ const (
 	// These rates of the reference scenario run beside every benchmark but write.
 	referenceLoginRate = 667
 	referenceWriteRate = 20
-	// generatorGCPercent trades the generator's memory for fewer collections.
+	// generatorGCPercent trades the generator's memory for fewer collections during set-up.
 	generatorGCPercent = 200
 )
 
@@ -72,7 +72,7 @@ func (b *benchmark) measureWrites(ctx context.Context) error {
 	ctx, disconnect := context.WithCancel(ctx)
 	defer disconnect()
 	writes := newWriter(ctx, b.cluster.admin)
-	if err := retry(ctx, writes.connectToLeader); err != nil {
+	if err := retryUntilSuccess(ctx, writes.connectToLeader); err != nil {
 		return err
 	}
 	if err := b.measureController(ctx, load{measured: writes.newStream(false), initialRate: initialRates[kindWrite]}); err != nil {
@@ -102,7 +102,12 @@ func (b *benchmark) measureControlProtocol(ctx context.Context) error {
 	withBackground := offered
 	withBackground.background = []backgroundStream{{newWriter(ctx, b.cluster.admin).newStream(true), referenceWriteRate}}
 	if b.kind != kindLogin {
-		withBackground.background = append(withBackground.background, backgroundStream{routers.newStream(kindLogin), referenceLoginRate * b.scale})
+		loginRate := referenceLoginRate * b.scale / float64(b.survivorCount)
+		withBackground.logins = backgroundStream{routers.newStream(kindLogin), loginRate}
+		if b.survivorCount > 1 {
+			// At worst every session that another survivor issued is used here too.
+			withBackground.background = append(withBackground.background, backgroundStream{routers.newRequestStream(kindDial, routers.buildDialWithNewToken), loginRate * float64(b.survivorCount-1)})
+		}
 	}
 	if err := b.measureController(ctx, withBackground); err != nil {
 		return err
@@ -131,7 +136,7 @@ func (b *benchmark) prepareFleet(ctx context.Context, routers *fleet) error {
 		return err
 	}
 	if b.result.Circuits = b.circuitCount; b.circuitCount < 0 {
-		b.result.Circuits = int(math.Round(referenceCircuitCount * b.scale))
+		b.result.Circuits = int(math.Round(referenceCircuitCount * b.scale / float64(b.survivorCount)))
 	}
 	startedAt = time.Now()
 	if err := routers.delegateCircuits(ctx, b.result.Circuits); err != nil {
@@ -152,6 +157,10 @@ func (b *benchmark) measureController(ctx context.Context, offered load) error {
 	r.P50Ms, r.P99Ms, r.P999Ms = reported.findPercentile(0.5), reported.findPercentile(0.99), reported.findPercentile(0.999)
 	r.GeneratorLagP99Ms = reported.lags.findPercentile(0.99, reported.attemptedCount)
 	r.RSSBytes, r.PeakRSSBytes, r.CPUUsPerOperation = reported.usage.rssBytes, reported.usage.peakRSSBytes, reported.computeCPUPerOperation()
+	if logins := reported.logins; logins != nil {
+		r.BackgroundLoginsPerSecond = math.Round(float64(logins.latencies.total()) / reported.duration.Seconds())
+		r.BackgroundLoginP99Ms = logins.latencies.findPercentile(0.99, logins.countAttempted())
+	}
 	if b.overload {
 		r.Overload, err = b.measureOverload(ctx, offered, r.RatePerSecond)
 	}

@@ -78,9 +78,7 @@ func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*se
 	if samplerErr := sampler.Wait(); err != nil || samplerErr != nil {
 		return nil, errors.Join(samplerErr, err)
 	}
-	for i := range m.windows {
-		m.attemptedCount += m.windows[i].attemptedCount.Load()
-	}
+	m.attemptedCount = m.countAttempted()
 	b.logger.Info("measured", "offered", math.Round(step.rate), "answered", m.computeRate(), "shed", m.shedCount.Load(), "duration", step.duration,
 		"p50_ms", formatPercentile(m.findPercentile(0.5)), "p99_ms", formatPercentile(m.findPercentile(0.99)),
 		"lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation())

@@ -20,19 +20,19 @@ const (
 	maxPollDelay    = 30 * time.Millisecond
 )
 
-// tryInline runs request if its lane is idle and within budget. It takes no lock.
-func (s *Scheduler) tryInline(lane *Lane, request *Request) bool {
-	if !request.Cheap || lane.unfinishedCount.Load() > 0 {
+// AdmitInline reports whether lane is idle and within budget. The submitter
+// must then run one cheap task itself. It takes no lock.
+func (s *Scheduler) AdmitInline(lane *Lane, arrivedAt clock.Instant) bool {
+	if lane.unfinishedCount.Load() > 0 {
 		return false
 	}
-	if request.ArrivedAt >= lane.inlinePeriodEnd {
-		lane.inlinePeriodEnd, lane.inlineCount = request.ArrivedAt.Add(inlinePeriod), 0
+	if arrivedAt >= lane.inlinePeriodEnd {
+		lane.inlinePeriodEnd, lane.inlineCount = arrivedAt.Add(inlinePeriod), 0
 	}
 	if lane.inlineCount >= s.inlineBudget.Load() {
 		return false
 	}
 	lane.inlineCount++
-	request.Task.Run()
 	return true
 }
 

@@ -180,7 +180,8 @@ func (s *Scheduler) QueuedCount() int {
 
 // Submit runs request, queues it on lane, or refuses it at once.
 func (s *Scheduler) Submit(lane *Lane, request Request) {
-	if s.tryInline(lane, &request) {
+	if request.Cheap && s.AdmitInline(lane, request.ArrivedAt) {
+		request.Task.Run()
 		return
 	}
 	if reason := s.enqueue(lane, request); reason != "" {

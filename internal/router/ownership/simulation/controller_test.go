@@ -71,7 +71,7 @@ func (c *controller) sweep() {
 	scope.AddAll()
 	for _, id := range edgeIDs {
 		if view := c.peers[id]; view != nil {
-			if revoked, _ := view.table.CollectRevoked(&scope, c.checkAccess); len(revoked) > 0 {
+			if revoked, _ := view.table.CollectRevoked(&scope, 0, c.checkAccess); len(revoked) > 0 {
 				view.session.sendRevoke(&wirev1.Revoke{Index: c.getIndex(), Circuits: revoked})
 			}
 		}
