@@ -190,7 +190,7 @@ func (b *binder) reconcile(routers []pki.RouterAddress) (isSettled bool) {
 }
 
 func (b *binder) bind(router pki.RouterAddress, state *routerBinding, isPreferred bool) {
-	defer signal(b.wake)
+	defer sendWakeup(b.wake)
 	through, err := b.client.pool.getConnection(b.lifetime, router)
 	if err == nil {
 		through.addUsers(1)
@@ -272,6 +272,6 @@ func (b *binder) handleUnbound(through *connection) {
 	state.withdrawn = through
 	if state.connection == through {
 		b.recordFailure(through.routerName, state, errWithdrawn, false)
-		signal(b.wake)
+		sendWakeup(b.wake)
 	}
 }

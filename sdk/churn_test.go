@@ -64,7 +64,7 @@ func exchangeRequest(ctx context.Context, device *sdk.Client, request []byte) er
 // leave an outcome unknown, and no request may arrive twice.
 func TestRequestsUnderChurn(t *testing.T) {
 	t.Parallel()
-	for name, victims := range map[string][]string{"stable ingress": {"edge-3", "edge-4", "transit-1"}, "any router": edgeNames} {
+	for name, targets := range map[string][]string{"stable ingress": {"edge-3", "edge-4", "transit-1"}, "any router": edgeNames} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, clusterOptions{roundTrip: 4 * time.Millisecond})
@@ -92,11 +92,11 @@ func TestRequestsUnderChurn(t *testing.T) {
 			}
 			random := rand.New(rand.NewPCG(1, 2))
 			for step := range 12 {
-				if victim := victims[step%len(victims)]; random.IntN(3) == 0 {
-					c.addFault(faultnet.Cut, victim, 400*time.Millisecond)
+				if target := targets[step%len(targets)]; random.IntN(3) == 0 {
+					c.addFault(faultnet.Cut, target, 400*time.Millisecond)
 				} else {
-					c.killNode(victim)
-					c.startRouter(victim)
+					c.killNode(target)
+					c.startRouter(target)
 				}
 				time.Sleep(200 * time.Millisecond)
 				if err := errors.Join(device.Roam(ctx, edgeNames[random.IntN(2)]), device.Reauthenticate(ctx)); err != nil {

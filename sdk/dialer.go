@@ -87,7 +87,7 @@ func (d *dialer) Release() {
 	d.client.mutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	signal(d.wake)
+	sendWakeup(d.wake)
 }
 
 // RequestCircuit implements stream.Dialer.
@@ -100,7 +100,7 @@ func (d *dialer) RequestCircuit() {
 		return
 	}
 	d.requested = true
-	signal(d.wake)
+	sendWakeup(d.wake)
 }
 
 func (d *dialer) startWaiting() {
@@ -300,7 +300,7 @@ func (d *dialer) handleRouted(channel *channel, routed *wirev1.Routed) {
 	if d.current == nil {
 		d.current, d.target = channel, terminator{binding: routed.Binding, hostID: routed.HostId}
 	}
-	signal(d.wake)
+	sendWakeup(d.wake)
 }
 
 func (d *dialer) handleAnswer(channel *channel) {
@@ -310,7 +310,7 @@ func (d *dialer) handleAnswer(channel *channel) {
 	if channel.routed != nil && channel.attempt > d.current.attempt {
 		d.current = channel
 	}
-	signal(d.wake)
+	sendWakeup(d.wake)
 }
 
 // handleClose applies the router's CloseChannel. Before Routed it is the
@@ -337,5 +337,5 @@ func (d *dialer) recordFailure(channel *channel, cause error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	channel.failure = cause
-	signal(d.wake)
+	sendWakeup(d.wake)
 }

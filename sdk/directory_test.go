@@ -19,7 +19,7 @@ type refusingNetwork struct {
 }
 
 func (n refusingNetwork) Dial(context.Context, string) (net.Conn, error) {
-	signal(n.dialed)
+	sendWakeup(n.dialed)
 	return nil, errors.New("connection refused")
 }
 

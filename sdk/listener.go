@@ -73,7 +73,7 @@ func (c *Client) wakeBinders() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, listener := range c.listeners {
-		signal(listener.binder.wake)
+		sendWakeup(listener.binder.wake)
 	}
 }
 

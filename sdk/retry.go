@@ -156,8 +156,8 @@ func (r *callResult[T]) wait(ctx context.Context) (value T, err error) {
 	}
 }
 
-// signal wakes the receiver of a channel with capacity 1, or does nothing for nil.
-func signal(wake chan struct{}) {
+// sendWakeup wakes the receiver of a channel with capacity 1, or does nothing for nil.
+func sendWakeup(wake chan struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:

@@ -194,9 +194,9 @@ func (s *simulation) injectFault(stream *simulatedStream) {
 			stream.dialer.circuits = append(circuits, end)
 		}
 	default:
-		if victim := []*Conn{stream.client.conn, stream.host.conn}[s.random.IntN(2)]; victim != nil {
+		if target := []*Conn{stream.client.conn, stream.host.conn}[s.random.IntN(2)]; target != nil {
 			stream.aborted = true
-			_ = victim.Abort()
+			_ = target.Abort()
 		}
 	}
 }

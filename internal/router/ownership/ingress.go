@@ -67,6 +67,8 @@ type ingressCircuit struct {
 	announcedAt, retryAt clock.Instant
 	// activeAt is when the circuit last carried a segment.
 	activeAt clock.Instant
+	// deferred says that the circuit waits in a deferralQueue.
+	deferred bool
 	// repair is nil while the circuit has a working path and a backup.
 	repair *repairState
 }
@@ -89,9 +91,9 @@ type Ingress struct {
 	outagesAt clock.Instant
 	// egressInquiries holds the egresses whose own links are down.
 	egressInquiries map[ids.Router]egressInquiry
-	// deferred holds the idle circuits on broken paths, which are repaired from deferredAt on.
-	deferred   map[uint64]*ingressCircuit
-	deferredAt clock.Instant
+	// deferralQueues holds the idle circuits on broken paths, which are repaired from deferredAt on.
+	deferralQueues map[ids.Router]*deferralQueue
+	deferredAt     clock.Instant
 	// unprotected holds the circuits that may lack a backup path.
 	unprotected map[uint64]*ingressCircuit
 	// sessionLimits holds the circuits that end with their device's session.
@@ -125,7 +127,7 @@ func NewIngress(self ids.Router, incarnation ids.Incarnation, output IngressOutp
 		urgent:          map[uint64]*ingressCircuit{},
 		egressInquiries: map[ids.Router]egressInquiry{},
 		outages:         map[uint64]*ingressCircuit{},
-		deferred:        map[uint64]*ingressCircuit{},
+		deferralQueues:  map[ids.Router]*deferralQueue{},
 		unprotected:     map[uint64]*ingressCircuit{},
 		sessionLimits:   map[uint64]clock.Instant{},
 		paths:           map[route.Path]*pathState{},
@@ -170,7 +172,7 @@ func (t *Ingress) SendSegment(now clock.Instant, device *Device, channel uint64,
 		circuit.dial.droppedSegment = true
 	default:
 		circuit.activeAt = now
-		if circuit.path.broken && t.deferred[circuit.sequence] != nil {
+		if circuit.deferred {
 			t.repairCircuit(now, circuit)
 		}
 		if circuit.state != stateClosed {
@@ -216,7 +218,7 @@ func (t *Ingress) HandleFrame(now clock.Instant, arrival route.Path, frame Frame
 	case KindMissing:
 		t.closeMissing(path, parseSequences(frame.Payload))
 	default:
-		if circuit := t.circuits[frame.Sequence]; circuit != nil && circuit.ticket.lists(path) {
+		if circuit := t.circuits[frame.Sequence]; circuit != nil && circuit.ticket.containsPath(path) {
 			t.handleCircuitFrame(now, circuit, frame)
 		}
 	}
@@ -232,6 +234,7 @@ func (t *Ingress) handleCircuitFrame(now clock.Instant, circuit *ingressCircuit,
 		if !circuit.acknowledged && frame.Version == circuit.version {
 			circuit.acknowledged, circuit.path.watched = true, !circuit.path.broken
 			t.repairCircuit(now, circuit)
+			t.advanceDeferralQueue(now, circuit.path.route.Destination())
 		}
 		if frame.Kind == KindReturnData {
 			circuit.activeAt = now
@@ -303,12 +306,11 @@ func (t *Ingress) removeCircuit(circuit *ingressCircuit) {
 		t.releaseTicket(circuit.ticket)
 		t.observe(EventClosed, circuit, circuit.owner.id, circuit.epoch)
 	}
-	circuit.state = stateClosed
+	circuit.state, circuit.deferred = stateClosed, false
 	delete(circuit.device.dialed, circuit.channel)
 	delete(t.circuits, circuit.sequence)
 	delete(t.urgent, circuit.sequence)
 	delete(t.outages, circuit.sequence)
-	delete(t.deferred, circuit.sequence)
 	delete(t.unprotected, circuit.sequence)
 	delete(t.sessionLimits, circuit.sequence)
 }

@@ -69,7 +69,7 @@ type ticket struct {
 	paths  []*pathState
 }
 
-func (t ticket) lists(path *pathState) bool { return slices.Contains(t.paths, path) }
+func (t ticket) containsPath(path *pathState) bool { return slices.Contains(t.paths, path) }
 
 // findBackup returns the first working path other than current, or nil.
 func (t ticket) findBackup(current *pathState) *pathState {

@@ -17,14 +17,6 @@ const (
 	outageTimeout = 30 * time.Second
 	// minHedgeDelay is added to the expected time of an acknowledgment.
 	minHedgeDelay = 40 * time.Millisecond
-	// A circuit with no segment for idleTime is repaired within maxDeferral, or
-	// with its next segment. Most circuits are idle, and repairing them all at
-	// once would delay the others at a busy egress. The deferral leaves time to
-	// have a new backup within 2 s.
-	idleTime    = 3 * time.Second
-	maxDeferral = time.Second
-	// deferredBatchSize bounds the work of one Tick.
-	deferredBatchSize = 8192
 	// wakeGranularity lets nearby deadlines share one Wake.
 	wakeGranularity = 5 * time.Millisecond
 )
@@ -80,33 +72,19 @@ func (t *Ingress) scheduleOutages(deadline clock.Instant) {
 
 // classifyCircuits finds the circuits that newly broken paths affect.
 func (t *Ingress) classifyCircuits(now clock.Instant) {
-	if len(t.deferred) == 0 {
-		t.deferredAt = now.Add(t.drawJitter(maxDeferral))
-	}
+	var idle []*ingressCircuit
 	for sequence, circuit := range t.circuits {
 		switch {
-		case circuit.state == stateDialing || t.urgent[sequence] != nil || isInOutage(circuit):
+		case circuit.state == stateDialing || circuit.deferred || t.urgent[sequence] != nil || isInOutage(circuit):
 		case !circuit.path.broken:
 			t.recordMissingBackup(now, circuit)
 		case now.Sub(circuit.activeAt) >= idleTime:
-			t.deferred[sequence] = circuit
+			idle = append(idle, circuit)
 		default:
 			t.urgent[sequence] = circuit
 		}
 	}
-}
-
-func (t *Ingress) repairDeferred(now clock.Instant) {
-	if len(t.deferred) == 0 || now < t.deferredAt {
-		return
-	}
-	remaining := deferredBatchSize
-	for _, circuit := range iterateSorted(t.deferred) {
-		t.repairCircuit(now, circuit)
-		if remaining--; remaining == 0 {
-			return
-		}
-	}
+	t.deferRepairs(now, idle)
 }
 
 func (t *Ingress) scheduleWake(deadline clock.Instant) {
@@ -119,8 +97,8 @@ func (t *Ingress) scheduleWake(deadline clock.Instant) {
 // repairCircuit takes the next step toward an acknowledged, working path. It is
 // level-triggered, so it may be called at any time after the dial.
 func (t *Ingress) repairCircuit(now clock.Instant, circuit *ingressCircuit) {
-	if t.deferred[circuit.sequence] != nil {
-		delete(t.deferred, circuit.sequence)
+	if circuit.deferred {
+		circuit.deferred = false
 		if !circuit.path.broken {
 			// The path has recovered, but the host's segments may have been lost.
 			t.switchPath(now, circuit, circuit.path)
@@ -228,8 +206,11 @@ func (t *Ingress) handleOutage(now clock.Instant, circuit *ingressCircuit) {
 	if repair.requestedAt == 0 && t.awaitInquiry(now, circuit) {
 		return
 	}
-	for _, path := range circuit.ticket.paths {
-		t.probePath(now, path)
+	// If the egress has probably crashed, the owner's answer comes before any probe is due.
+	if now != repair.outageStart || !circuit.owner.responsive || !t.isEgressUnreachable(now, circuit) {
+		for _, path := range circuit.ticket.paths {
+			t.probePath(now, path)
+		}
 	}
 	offerWorks := repair.offer.findBackup(nil) != nil
 	if repair.request == nil && !offerWorks && (repair.requestedAt == 0 || now.Sub(repair.requestedAt) >= repair.computeRetryInterval()) {

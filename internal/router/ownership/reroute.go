@@ -150,7 +150,7 @@ func (t *Ingress) acceptReroute(now clock.Instant, request *rerouteRequest, seal
 	if err != nil {
 		return
 	}
-	if offer.epoch != circuit.epoch || request.keepPath && !offer.lists(circuit.path) {
+	if offer.epoch != circuit.epoch || request.keepPath && !offer.containsPath(circuit.path) {
 		t.releaseTicket(offer)
 		return
 	}
