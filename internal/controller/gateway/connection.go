@@ -219,6 +219,9 @@ func (c *connection) readMessages() error {
 		switch body := received.message.Body.(type) {
 		case *wirev1.RouterMessage_Heartbeat:
 			c.reporter.ReportLoad(body.Heartbeat)
+			if requestID := received.message.RequestId; requestID != 0 {
+				_ = c.wire.SendMessage(&wirev1.ControllerMessage{RequestId: requestID})
+			}
 		case *wirev1.RouterMessage_Links:
 			err = c.reporter.ReportLinks(body.Links)
 		case *wirev1.RouterMessage_Presence:

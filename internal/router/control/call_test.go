@@ -40,13 +40,17 @@ func (f fakeController) serve(conn *wire.Conn) {
 	}
 }
 
+type heartbeatHandler struct{ Handler }
+
+func (heartbeatHandler) NewHeartbeat() *wirev1.Heartbeat { return new(wirev1.Heartbeat) }
+
 // newTestPool prefers the controllers in the given order, and numbers them from 1.
 func newTestPool(t *testing.T, controllers []fakeController) *Pool {
 	state, err := LoadStateStore("", &pki.Credentials{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool := NewPool(t.Context(), Options{Clock: clock.System{}, State: state, Logger: slog.New(slog.DiscardHandler)})
+	pool := NewPool(t.Context(), Options{Handler: heartbeatHandler{}, Clock: clock.System{}, State: state, Logger: slog.New(slog.DiscardHandler)})
 	for index, controller := range controllers {
 		left, right := net.Pipe()
 		added := &session{
@@ -120,5 +124,20 @@ func TestSilentControllerCostsOneHedge(t *testing.T) {
 	}
 	if asked, _ := runCall(pool); !slices.Equal(asked, []ids.Controller{2}) {
 		t.Errorf("the second call asked %v, expected only controller 2", asked)
+	}
+}
+
+func TestHeartbeatCorrectsASlowFirstSample(t *testing.T) {
+	pool := newTestPool(t, []fakeController{{region: "west", silent: true}, {region: "central"}})
+	pool.sessions[1].minLatency, pool.sessions[1].smoothedLatency = time.Second, time.Second
+	getPreferred := func() ids.Controller { return pool.ListControllers(clock.ReadProcessClock(), nil)[0].ID }
+	if preferred := getPreferred(); preferred != 1 {
+		t.Fatalf("controller %d is preferred before any heartbeat, expected 1", preferred)
+	}
+	pool.Tick(clock.ReadProcessClock())
+	for deadline := time.Now().Add(suspectTimeout / 2); getPreferred() != 2; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("controller 2 is not preferred after it answered a heartbeat")
+		}
 	}
 }

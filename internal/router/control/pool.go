@@ -95,7 +95,7 @@ func (p *Pool) sendLocked(target *session, message *wirev1.RouterMessage, reques
 		}
 	}
 	var maxDelay time.Duration
-	if message.GetRelease() != nil || message.GetHeartbeat() != nil {
+	if message.GetRelease() != nil || message.GetHeartbeat() != nil && !request.timed {
 		maxDelay = maxBackgroundDelay
 	}
 	// An error closes the connection, which fails its requests.
@@ -144,11 +144,24 @@ func (p *Pool) Tick(now clock.Instant) {
 	}
 	p.mutex.Unlock()
 	for _, current := range due {
-		p.Send(current.id, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.options.Handler.NewHeartbeat()}}, nil)
+		p.sendHeartbeat(now, current)
 	}
 	for _, request := range expired {
 		request.handle(nil)
 	}
+}
+
+// sendHeartbeat also measures a controller that gets no calls. Otherwise one slow
+// answer to Hello would rank it behind farther controllers for good.
+func (p *Pool) sendHeartbeat(now clock.Instant, target *session) {
+	message := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.options.Handler.NewHeartbeat()}}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var request pendingRequest
+	if target.isResponsive(now) && len(target.requests) == 0 && (target.sampledAt == 0 || now.Sub(target.sampledAt) >= sampleInterval) {
+		request = pendingRequest{timed: true, handle: func(*wirev1.ControllerMessage) {}}
+	}
+	p.sendLocked(target, message, request)
 }
 
 // ListControllers appends the responsive controllers to states, most preferred first.

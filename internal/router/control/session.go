@@ -17,6 +17,8 @@ const (
 	silenceTimeout    = 1500 * time.Millisecond
 	closeTimeout      = 5 * time.Second
 	heartbeatInterval = time.Second
+	// sampleInterval is the longest time without a latency sample.
+	sampleInterval = 5 * time.Second
 	// maxBackgroundDelay is how long a release or heartbeat waits to share a request's packet.
 	maxBackgroundDelay = 500 * time.Millisecond
 	// freshAge is five missed lease renewals.
@@ -120,9 +122,12 @@ func (s *session) recordLatency(sample time.Duration) {
 		s.smoothedLatency, s.latencyDeviation, s.minLatency = sample, sample/8, sample
 		return
 	}
+	if sample < s.minLatency {
+		// A lower minimum corrects the estimate of the distance, and says nothing about the spread.
+		s.smoothedLatency, s.minLatency = s.smoothedLatency-(s.minLatency-sample), sample
+	}
 	s.latencyDeviation += ((s.smoothedLatency - sample).Abs() - s.latencyDeviation) / 4
 	s.smoothedLatency += (sample - s.smoothedLatency) / 8
-	s.minLatency = min(s.minLatency, sample)
 	now := clock.ReadProcessClock()
 	s.recentDelay, s.sampledAt = (s.estimateQueueing(now)+sample-s.minLatency)/2, now
 }

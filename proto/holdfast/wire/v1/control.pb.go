@@ -684,7 +684,8 @@ func (x *Hello) GetDiskCounter() *DiskCounter {
 	return nil
 }
 
-// Heartbeat is sent every second.
+// Heartbeat is sent every second. One with a request_id gets a reply with no
+// body, which measures the round trip.
 type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CircuitCount  uint32                 `protobuf:"varint,1,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
