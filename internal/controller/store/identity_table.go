@@ -130,15 +130,33 @@ func (t *identityTable) findMessage(id uint32) *apiv1.Identity {
 	if row == nil {
 		return nil
 	}
-	identity := &apiv1.Identity{
+	identity := &apiv1.Identity{}
+	t.fillMessage(identity, id, page, row)
+	identity.PublicKey = slices.Clone(identity.PublicKey)
+	return identity
+}
+
+// fillMessage overwrites identity, whose PublicKey then aliases row.
+func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *identityPage, row *identityRow) {
+	*identity = apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
 		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, UnblockedMs: t.unblockTimes.Get(id),
 	}
 	if row.has(flagEnrolled) {
-		identity.PublicKey = slices.Clone(row.publicKey[:])
+		identity.PublicKey = row.publicKey[:]
 	}
-	return identity
+}
+
+// scanObjects reuses one message, because the garbage of a whole table would start collections in every snapshot.
+func (t *identityTable) scanObjects(visit func(*apiv1.Object) bool) {
+	identity := &apiv1.Identity{}
+	object := NewObject(identity)
+	t.names.Ascend("", t.findName, func(id uint32) bool {
+		page, row := t.findRow(id)
+		t.fillMessage(identity, id, page, row)
+		return visit(object)
+	})
 }
 
 // trueOrNil gives an optional flag its stored form, in which false is absent.

@@ -50,9 +50,8 @@ func (s *Snapshot) WriteTo(writer io.Writer) (byteCount int64, err error) {
 		byteCount, buffer = byteCount+int64(written), buffer[:0]
 	}
 	for _, kind := range dependencyOrder {
-		table := s.findTable(kind)
-		table.nameIndex().Ascend("", table.findName, func(id uint32) bool {
-			if buffer = appendFrame(buffer, table.findObject(id)); len(buffer) >= streamBufferSize {
+		s.findTable(kind).scanObjects(func(object *apiv1.Object) bool {
+			if buffer = appendFrame(buffer, object); len(buffer) >= streamBufferSize {
 				flush()
 			}
 			return err == nil

@@ -16,6 +16,8 @@ type objectTable interface {
 	findName(id uint32) string
 	// findObject returns nil if id is absent.
 	findObject(id uint32) *apiv1.Object
+	// scanObjects visits the objects in name order until visit returns false. Each is valid only during its call.
+	scanObjects(visit func(*apiv1.Object) bool)
 	// allIDs is in ascending order.
 	allIDs() iter.Seq[uint32]
 	nameIndex() *persistent.NameIndex
@@ -49,6 +51,10 @@ func (t *table[T]) findObject(id uint32) *apiv1.Object {
 		return NewObject(body)
 	}
 	return nil
+}
+
+func (t *table[T]) scanObjects(visit func(*apiv1.Object) bool) {
+	t.inNameOrder()(func(body T) bool { return visit(NewObject(body)) })
 }
 
 func (t *table[T]) allIDs() iter.Seq[uint32] {

@@ -150,12 +150,14 @@ func (d *Directory) RemoveSnapshotsBelow(index uint64) error {
 // syncingWriter syncs file after every snapshotSyncSize bytes.
 type syncingWriter struct {
 	file             vfs.File
+	buffer           []byte
 	size, syncedSize int
 }
 
 func (w *syncingWriter) Write(content []byte) (int, error) {
 	// vfs.File.Write may modify its argument, and a bufio.Writer passes large ones through.
-	count, err := w.file.Write(append([]byte(nil), content...))
+	w.buffer = append(w.buffer[:0], content...)
+	count, err := w.file.Write(w.buffer)
 	w.size += count
 	if err == nil && w.size-w.syncedSize >= snapshotSyncSize {
 		w.syncedSize = w.size
