@@ -29,8 +29,9 @@ type history struct {
 	entries []*peerv1.Entry
 
 	// growth is the size of the entries since the last checkpoint started.
-	growth           int
-	snapshotSize     int
+	growth int
+	// checkpointGrowth is the growth at which the next checkpoint starts.
+	checkpointGrowth int
 	checkpointing    bool
 	nextCheckpointAt clock.Instant
 }
@@ -81,15 +82,22 @@ func (c *Core) loadHistory(state *peerv1.LogBatch) error {
 	if tail := c.history.getTail(); len(committed) > 0 && tail.index < committed[len(committed)-1].Index || tail.index < c.log.scheduled.index {
 		return fmt.Errorf("the log is corrupt: the committed entry after index=%d is missing", tail.index)
 	}
+	c.planCheckpoint(0)
 	c.submitTask(Task{RestoreIndex: metadata.SnapshotIndex, Entries: entries, PruneIndex: metadata.SnapshotIndex}, nil)
 	return nil
 }
 
-// startCheckpoint keeps the cost of snapshots proportional to the log's growth.
+// planCheckpoint keeps the cost of snapshots proportional to the log's growth. Every
+// member sees the same growth, so without the random part all would write at once,
+// and no majority would be free to commit at full speed.
+func (c *Core) planCheckpoint(snapshotSize int) {
+	minGrowth := max(c.config.MinCheckpointSize, snapshotSize/2)
+	c.history.checkpointGrowth = minGrowth + c.config.Random.IntN(minGrowth+1)
+}
+
 func (c *Core) startCheckpoint() {
 	history := &c.history
-	if history.checkpointing || c.now < history.nextCheckpointAt || c.isSuspended() ||
-		history.growth < max(c.config.MinCheckpointSize, history.snapshotSize/2) {
+	if history.checkpointing || c.now < history.nextCheckpointAt || c.isSuspended() || history.growth < history.checkpointGrowth {
 		return
 	}
 	history.checkpointing = true
@@ -118,7 +126,8 @@ func (c *Core) HandleCheckpoint(header *peerv1.SnapshotHeader, size int, err err
 
 // adoptSnapshot makes a durable snapshot file the start of replay, then submits task.
 func (c *Core) adoptSnapshot(header *peerv1.SnapshotHeader, size int, task Task) {
-	c.history.snapshotSize, c.history.growth = size, 0
+	c.history.growth = 0
+	c.planCheckpoint(size)
 	c.disk.metadata.SnapshotIndex, c.disk.metadata.SnapshotTerm = header.Index, header.Term
 	c.markRewrite()
 	c.runAfterSync(func() { c.submitTask(task, nil) })
