@@ -26,7 +26,7 @@ const (
 type edit struct {
 	*Snapshot
 	owner persistent.Owner
-	// base is the state before the transaction, at the transaction's index.
+	// base is the state before the transaction, in the transaction's cluster epoch.
 	base        *Snapshot
 	transaction *apiv1.Transaction
 	result      *apiv1.TransactionResult
@@ -111,8 +111,11 @@ func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transact
 	if err := cmp.Or(s.checkActor(transaction), s.checkExpectedIndex(transaction.ExpectedIndex)); err != nil {
 		return nil, err
 	}
-	base := s.advance(index)
-	e := &edit{Snapshot: new(*base), owner: owner, base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
+	base := s
+	if index>>epochShift > s.index>>epochShift {
+		base = s.advance(index)
+	}
+	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
 	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.revokeIssuers, e.checkInvariants, e.checkAssertions} {
 		if err := step(); err != nil {
 			return nil, err

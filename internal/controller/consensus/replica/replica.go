@@ -112,9 +112,9 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 	}
 	r.machine.Publish(r.index)
 	report.Index, report.LastWrite = r.index, r.lastWrite
-	report.Controllers, report.RequestCount = r.machine.Controllers(), len(r.requests.records)
+	report.Controllers, report.RequestCount = r.machine.Controllers(), r.requests.countRecords()
 	if report.RequestCount > 0 {
-		report.NextExpiryMs = r.requests.records[0].timeMs + requestRetention.Milliseconds()
+		report.NextExpiryMs = r.requests.getRecord(r.requests.firstOrdinal).timeMs + requestRetention.Milliseconds()
 	}
 	return report, nil
 }

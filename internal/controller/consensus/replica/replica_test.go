@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strconv"
 	"testing"
 	"time"
 
@@ -92,6 +93,39 @@ func TestRequestIDsApplyOnceForAnHourAcrossSnapshots(t *testing.T) {
 	}
 	if expected := time.UnixMilli((66 * time.Minute).Milliseconds()); !machine.lastTime.Equal(expected) {
 		t.Errorf("an entry with an earlier time was applied at %s, expected %s", machine.lastTime, expected)
+	}
+}
+
+func TestRequestTableSpansChunksAndViewsStayIntact(t *testing.T) {
+	// The retention covers 1.5 chunks of writes. The pause expires all records, at a chunk boundary.
+	const writeCount, pauseOrdinal, retainedCount = 5 * chunkLength, 3 * chunkLength, 3 * chunkLength / 2
+	state, views, encodedViews := New("test", 1, new(appendMachine)), []Snapshot{}, [][]byte{}
+	var at time.Duration
+	formatCommand := func(ordinal int) string { return strconv.Itoa(ordinal / 3) }
+	for ordinal := range writeCount {
+		if at += requestRetention / retainedCount; ordinal == pauseOrdinal {
+			at += 2 * requestRetention
+		}
+		if _, err := applyCommand(state, strconv.Itoa(ordinal), formatCommand(ordinal), at); err != nil {
+			t.Fatal(err)
+		}
+		earlier := max(ordinal-retainedCount+1, ordinal/pauseOrdinal*pauseOrdinal)
+		outcome, err := applyCommand(state, strconv.Itoa(earlier), "retry", at)
+		if err != nil || outcome.Index != uint64(2*earlier+1) || string(outcome.Result) != formatCommand(earlier) {
+			t.Fatalf("retry of request %d after request %d: outcome = %+v, error = %v", earlier, ordinal, outcome, err)
+		}
+		if count := state.requests.countRecords(); count > ordinal-earlier+2 || len(state.requests.ordinals) != count || len(state.requests.chunks) > 3 {
+			t.Fatalf("after request %d: record_count=%d key_count=%d chunk_count=%d", ordinal, count, len(state.requests.ordinals), len(state.requests.chunks))
+		}
+		if ordinal%500 == 0 {
+			view := state.Capture()
+			views, encodedViews = append(views, view), append(encodedViews, encodeSnapshot(t, view))
+		}
+	}
+	for index, view := range views {
+		if !bytes.Equal(encodeSnapshot(t, view), encodedViews[index]) {
+			t.Errorf("later writes changed the view of index=%d", view.Header.Index)
+		}
 	}
 }
 

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -52,14 +54,28 @@ func (r requestRecord) decodeOutcome(requestID string) (Outcome, error) {
 	return outcome, nil
 }
 
+// chunkLength is the number of records in one allocation. One growing slice
+// would stall every member at the same index while it is copied.
+const chunkLength = 1024
+
+// recordQueue holds records in log order. No record is ever overwritten, so a
+// copy of the struct is an immutable view.
+type recordQueue struct {
+	chunks []*[chunkLength]requestRecord
+	// An ordinal counts the records that were added earlier. chunks[0] holds firstOrdinal.
+	firstOrdinal, nextOrdinal int
+}
+
+func (q *recordQueue) countRecords() int { return q.nextOrdinal - q.firstOrdinal }
+
+func (q *recordQueue) getRecord(ordinal int) *requestRecord {
+	return &q.chunks[ordinal/chunkLength-q.firstOrdinal/chunkLength][ordinal%chunkLength]
+}
+
 // requestTable holds the first result of each recent request ID.
 type requestTable struct {
-	// records is in log order. No element is ever overwritten, so a copy of
-	// the slice header is an immutable view.
-	records []requestRecord
-	// ordinals maps a key to expiredCount plus its record's index in records.
-	ordinals     map[requestKey]int
-	expiredCount int
+	recordQueue
+	ordinals map[requestKey]int
 }
 
 func (t *requestTable) findRecord(key requestKey) (requestRecord, bool) {
@@ -67,21 +83,34 @@ func (t *requestTable) findRecord(key requestKey) (requestRecord, bool) {
 	if !found {
 		return requestRecord{}, false
 	}
-	return t.records[ordinal-t.expiredCount], true
+	return *t.getRecord(ordinal), true
 }
 
 func (t *requestTable) addRecord(record requestRecord) {
 	if t.ordinals == nil {
 		t.ordinals = make(map[requestKey]int)
 	}
-	t.ordinals[record.key] = t.expiredCount + len(t.records)
-	t.records = append(t.records, record)
+	if t.countRecords() > 0 {
+		// Consecutive results are often equal, and one copy is less for the garbage collector to mark.
+		if previous := t.getRecord(t.nextOrdinal - 1).payload; bytes.Equal(previous, record.payload) {
+			record.payload = previous
+		}
+	}
+	if t.nextOrdinal%chunkLength == 0 {
+		t.chunks = append(t.chunks, new([chunkLength]requestRecord))
+	}
+	t.ordinals[record.key], *t.getRecord(t.nextOrdinal) = t.nextOrdinal, record
+	t.nextOrdinal++
 }
 
 func (t *requestTable) expireRecords(beforeMs int64) {
-	for len(t.records) > 0 && t.records[0].timeMs < beforeMs {
-		delete(t.ordinals, t.records[0].key)
-		t.records = t.records[1:]
-		t.expiredCount++
+	firstChunk, ordinal := t.firstOrdinal/chunkLength, t.firstOrdinal
+	for ; ordinal < t.nextOrdinal && t.getRecord(ordinal).timeMs < beforeMs; ordinal++ {
+		delete(t.ordinals, t.getRecord(ordinal).key)
 	}
+	if expiredCount := ordinal/chunkLength - firstChunk; expiredCount > 0 {
+		// A view may still read the expired chunks, and a reslice would keep them reachable.
+		t.chunks = slices.Clone(t.chunks[expiredCount:])
+	}
+	t.firstOrdinal = ordinal
 }

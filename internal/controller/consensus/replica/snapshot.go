@@ -31,7 +31,7 @@ var ErrCorruptSnapshot = errors.New("snapshot is corrupt")
 // Snapshot is an immutable view of a Replica.
 type Snapshot struct {
 	Header       *peerv1.SnapshotHeader
-	records      []requestRecord
+	records      recordQueue
 	writeMachine func(io.Writer) error
 }
 
@@ -40,9 +40,9 @@ func (r *Replica) Capture() Snapshot {
 	return Snapshot{
 		Header: &peerv1.SnapshotHeader{
 			ClusterId: r.clusterID, Index: r.index, Term: r.term, TimeMs: r.timeMs,
-			RequestCount: uint64(len(r.requests.records)), LastWrite: r.lastWrite,
+			RequestCount: uint64(r.requests.countRecords()), LastWrite: r.lastWrite,
 		},
-		records:      r.requests.records,
+		records:      r.requests.recordQueue,
 		writeMachine: r.machine.Capture(),
 	}
 }
@@ -57,7 +57,8 @@ func (s Snapshot) Encode(destination io.Writer) error {
 		return err
 	}
 	var buffer []byte
-	for _, record := range s.records {
+	for ordinal := s.records.firstOrdinal; ordinal < s.records.nextOrdinal; ordinal++ {
+		record := s.records.getRecord(ordinal)
 		buffer = append(buffer[:0], record.key[:]...)
 		buffer = binary.BigEndian.AppendUint64(buffer, record.index)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.timeMs))
