@@ -69,7 +69,7 @@ type Task struct {
 	PruneIndex uint64
 }
 
-// Effects are valid until the next input.
+// Effects are valid until the next input. The content of a Message is never modified.
 type Effects struct {
 	// Messages may be lost, but not duplicated.
 	Messages []Message

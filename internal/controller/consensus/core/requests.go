@@ -27,7 +27,7 @@ const (
 	// MaxWriteDuration and maxReadDuration end a request even while there is quorum.
 	MaxWriteDuration = 15 * time.Second
 	maxReadDuration  = 3 * time.Second
-	// forwardRetryDelay is when a write is sent again to the same leader. The request table drops the duplicate.
+	// forwardRetryDelay is the least time until a write is sent again to the same leader. The request table drops the duplicate.
 	forwardRetryDelay = 3 * time.Second
 	regionTimeout     = 500 * time.Millisecond
 
@@ -81,7 +81,7 @@ type openRequest struct {
 	arrivedAt clock.Instant
 	// firstRound is the first round that starts after the arrival.
 	firstRound uint64
-	// required is what a read waits for.
+	// required is what a read waits for. A write waits for it before it is sent again.
 	required position
 	// A write may be in a log once proposal is set.
 	proposal    []byte
@@ -345,8 +345,11 @@ func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit ti
 		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
 	case elapsed >= MaxWriteDuration:
 		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
+	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:
+		// A large write may be in the log but slow to apply, and a duplicate would add to that work.
+		request.required.index = c.log.getLastIndex()
 	case c.election.leader != raft.None && c.renewal.quorumAt > request.changedAt &&
-		(c.getTerm() != request.forwardTerm || c.now.Sub(request.changedAt) >= forwardRetryDelay):
+		(c.getTerm() != request.forwardTerm || c.hasApplied(request.required)):
 		c.queueForward(request)
 	}
 	if err != nil {

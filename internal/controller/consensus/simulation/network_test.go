@@ -23,6 +23,8 @@ type network struct {
 	arrivals [idLimit][idLimit][2]time.Duration
 	// extraDelay is added to every message.
 	extraDelay time.Duration
+	// dropsForwards loses every forwarded write.
+	dropsForwards bool
 }
 
 func getDelay(from, to *machine) time.Duration {
@@ -40,6 +42,9 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 	from, to := sender.machine, w.machines[message.Peer-1]
 	receiver, cut := to.process, w.network.cuts[from.id][to.id]
 	if receiver == nil || !sender.accepts(to.id) || cut.active && cut.heldUntil <= w.now || w.faulty && w.drawChance(w.profile.lossRate) {
+		return
+	}
+	if w.network.dropsForwards && message.Body.GetForward() != nil {
 		return
 	}
 	arrival := max(w.now, cut.heldUntil) + getDelay(from, to) + w.network.extraDelay + w.drawDuration(time.Millisecond)

@@ -104,3 +104,32 @@ func TestRefusalTimeoutDependsOnHeardPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteIsSentAgainOnlyIfItIsLost(t *testing.T) {
+	for _, testCase := range []struct {
+		name          string
+		applyDuration time.Duration
+		isLost        bool
+	}{
+		{"slow apply", 8 * time.Second, false},
+		{"lost forward", 0, true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			w := startThreeMembers()
+			leader, origin := w.machines[0], w.machines[2].process
+			expectedIndex := leader.appliedIndex + 1
+			origin.tasksDoneAt = w.now + testCase.applyDuration
+			w.network.dropsForwards = testCase.isLost
+			write := w.submit(origin, core.KindWrite, "write", commandPut)
+			w.advance(time.Second)
+			w.network.dropsForwards = false
+			if write.response != nil {
+				t.Fatalf("response = %+v, expected none yet", write.response)
+			}
+			w.advance(10 * time.Second)
+			if write.response == nil || write.response.Err != nil || leader.appliedIndex != expectedIndex {
+				t.Errorf("response = %+v, applied index = %d, expected success and index=%d", write.response, leader.appliedIndex, expectedIndex)
+			}
+		})
+	}
+}

@@ -31,6 +31,8 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// messageLaneCount counts LANE_CONTROL and LANE_LOG.
 	messageLaneCount = 2
+	// logQueueLength exceeds the appends that Raft keeps in flight to one peer.
+	logQueueLength = 8192
 )
 
 // limits admit a whole uncommitted log in one frame. Peers are authenticated before their first frame.
@@ -74,6 +76,13 @@ type link struct {
 	// announcedAddress is from the peer's last Hello. Transport.mutex guards it and info.Address.
 	announcedAddress  string
 	outbound, inbound [messageLaneCount]atomic.Pointer[wire.Conn]
+	// logQueue holds the messages of LANE_LOG until they are encoded. Their entries are shared with the log.
+	logQueue chan queuedMessage
+}
+
+type queuedMessage struct {
+	conn    *wire.Conn
+	message core.Message
 }
 
 // New returns a Transport that stops when ctx is done.
@@ -125,11 +134,12 @@ func (l *link) hasKeys(nodeKey, issuerKey []byte) bool {
 
 // addLink requires mutex.
 func (t *Transport) addLink(info *wirev1.ControllerInfo) *link {
-	added := &link{info: info}
+	added := &link{info: info, logQueue: make(chan queuedMessage, logQueueLength)}
 	added.ctx, added.cancel = context.WithCancel(t.ctx)
 	t.links[ids.Controller(info.Id)] = added
 	go t.maintainLane(added, peerv1.Lane_LANE_CONTROL)
 	go t.maintainLane(added, peerv1.Lane_LANE_LOG)
+	go t.drainLogQueue(added)
 	return added
 }
 
@@ -161,16 +171,39 @@ func (t *Transport) authenticate(conn *tls.Conn) (*link, error) {
 	return found, nil
 }
 
-// Send queues message, or drops it if its connection is down. It does not block.
+// Send queues message, or drops it if its connection is down or its queue is full. It does not block.
 func (t *Transport) Send(message core.Message) {
 	receiver := t.findLink(message.Peer)
 	if receiver == nil {
 		return
 	}
-	conn := receiver.outbound[message.Lane()].Load()
-	if conn == nil {
-		return
+	lane := message.Lane()
+	switch conn := receiver.outbound[lane].Load(); {
+	case conn == nil:
+	case lane == peerv1.Lane_LANE_CONTROL:
+		t.encodeAndSend(conn, message)
+	default:
+		select {
+		case receiver.logQueue <- queuedMessage{conn, message}:
+		default:
+		}
 	}
+}
+
+// drainLogQueue keeps the encoding of entries off the caller of Send. Copying a large
+// transaction for every peer can take longer than an election timeout during a garbage collection.
+func (t *Transport) drainLogQueue(peer *link) {
+	for {
+		select {
+		case <-peer.ctx.Done():
+			return
+		case queued := <-peer.logQueue:
+			t.encodeAndSend(queued.conn, queued.message)
+		}
+	}
+}
+
+func (t *Transport) encodeAndSend(conn *wire.Conn, message core.Message) {
 	if message.Raft != nil {
 		encoded, err := proto.Marshal(message.Raft)
 		if err != nil {
