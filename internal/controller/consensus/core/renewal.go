@@ -83,7 +83,7 @@ func (c *Core) startRound() {
 	}
 	interval := renewalInterval
 	switch {
-	case c.requests.needsRound && len(renewal.rounds) == 0 && len(c.requests.writes) < 32:
+	case c.requests.needsRound && len(renewal.rounds) == 0:
 		interval = 0
 	case c.requests.needsRound:
 		interval = minRoundInterval
