@@ -110,9 +110,9 @@ type indexed[Response any] interface {
 	GetIndex() uint64
 }
 
-// callIndexed is call, and raises the client's index to that of the answer.
+// callIndexed is callWithFailover, and raises the client's index to that of the answer.
 func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
-	response, err := call(ctx, c.pool, policy, attempt)
+	response, err := callWithFailover(ctx, c.pool, policy, attempt)
 	if err == nil {
 		c.ObserveIndex(Pointer(response).GetIndex())
 	} else if apicodec.IsCommittedOutcome(err) {

@@ -18,7 +18,7 @@ import (
 // GetStatus returns the view of the best-informed reachable controller. Each
 // member that answered is described by its own report.
 func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
-	views, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ClusterStatus, error) {
+	views, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ClusterStatus, error) {
 		return e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
 	})
 	if err != nil {
@@ -59,7 +59,7 @@ func findMember(view *apiv1.ClusterStatus, name string) *apiv1.MemberStatus {
 
 // TransferLeader returns once the controller named target leads.
 func (c *Client) TransferLeader(ctx context.Context, target string) (*apiv1.TransferLeaderResponse, error) {
-	return call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
+	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
 		return e.cluster.TransferLeader(ctx, &apiv1.TransferLeaderRequest{Target: target})
 	})
 }
@@ -74,7 +74,7 @@ func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 		return nil, apierror.New(apierror.InvalidArgument, "controller=%q does not name one controller", request.Controller)
 	}
 	target := newSinglePool(c.addEndpoint(listed.Objects[0].GetController().GetAddress()))
-	response, err := call(ctx, target, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.RotateSigningKeyResponse, error) {
+	response, err := callWithFailover(ctx, target, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.RotateSigningKeyResponse, error) {
 		return e.cluster.RotateSigningKey(ctx, request)
 	})
 	c.ObserveIndex(response.GetIndex())
@@ -87,7 +87,7 @@ func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 		endpoint *endpoint
 		index    uint64
 	}
-	candidates, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
+	candidates, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
 		status, err := e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
 		return &candidate{e, status.GetIndex()}, err
 	})

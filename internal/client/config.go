@@ -96,7 +96,7 @@ func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.
 // Block denies identity at every controller that the client reaches, because
 // those may be unable to reach each other.
 func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error) {
-	responses, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
 		return e.config.Block(ctx, &apiv1.BlockRequest{Identity: identity})
 	})
 	if err != nil {

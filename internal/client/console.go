@@ -8,7 +8,7 @@ import (
 
 // GetHistory gathers the histories of all reachable controllers.
 func (c *Client) GetHistory(ctx context.Context, request *apiv1.GetHistoryRequest) (*apiv1.GetHistoryResponse, error) {
-	responses, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.GetHistoryResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.GetHistoryResponse, error) {
 		return e.console.GetHistory(ctx, request)
 	})
 	if err != nil {

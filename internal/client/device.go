@@ -12,7 +12,7 @@ import (
 // Login returns a session token. idToken is empty except for a staff identity.
 func (c *Client) Login(ctx context.Context, idToken string) (*apiv1.LoginResponse, error) {
 	request := &apiv1.LoginRequest{IdToken: idToken, MinIndex: c.Index()}
-	return call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
+	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
 		return e.device.Login(ctx, request)
 	})
 }
@@ -55,14 +55,14 @@ func (c *Client) ResolveRouterNames(ctx context.Context, routerIDs []uint32) (ma
 
 func (c *Client) getDirectory(ctx context.Context, request *apiv1.GetDirectoryRequest) (*apiv1.Directory, error) {
 	request.MinIndex = c.Index()
-	return call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.Directory, error) {
+	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.Directory, error) {
 		return e.device.GetDirectory(ctx, request)
 	})
 }
 
 // RenewCertificate is like RefreshDirectory, and also renews the certificate.
 func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error) {
-	response, err := call(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RenewCertificateResponse, error) {
+	response, err := callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RenewCertificateResponse, error) {
 		return e.device.RenewCertificate(ctx, &apiv1.RenewCertificateRequest{MinIndex: c.Index()})
 	})
 	if err != nil {

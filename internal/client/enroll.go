@@ -84,14 +84,14 @@ func (c *Client) sendEnrollment(ctx context.Context, request *apiv1.EnrollReques
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.EnrollResponse, error) {
 		return e.device.Enroll(ctx, request)
 	}
-	response, firstError := call(ctx, c.pool, writePolicy, attempt)
+	response, firstError := callWithFailover(ctx, c.pool, writePolicy, attempt)
 	if !errors.Is(firstError, apierror.OutcomeUnknown) {
 		return response, firstError
 	}
 	ctx, cancel := context.WithTimeout(ctx, enrollmentRetryLimit)
 	defer cancel()
 	for {
-		if response, err := call(ctx, c.pool, writePolicy, attempt); err == nil || apicodec.IsCommittedOutcome(err) {
+		if response, err := callWithFailover(ctx, c.pool, writePolicy, attempt); err == nil || apicodec.IsCommittedOutcome(err) {
 			return response, err
 		}
 		select {

@@ -19,7 +19,7 @@ const (
 	monitorInterval = 25 * time.Millisecond
 	// hedgeSilence is the silence after which a second controller is asked.
 	hedgeSilence = 200 * time.Millisecond
-	// gatherWindow is how long gather waits for others after one has answered a probe.
+	// gatherWindow is how long gatherResponses waits for others after one has answered a probe.
 	gatherWindow = 500 * time.Millisecond
 )
 
@@ -102,10 +102,10 @@ type failover[Response any] struct {
 	lostConnection bool
 }
 
-// call sends a request to one responsive controller at a time, until one serves
+// callWithFailover sends a request to one responsive controller at a time, until one serves
 // it. A silent controller receives the request only if it falls silent within
 // responsiveWindow of the send.
-func call[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	f := &failover[Response]{
@@ -309,8 +309,8 @@ func describeUnreachable(causes []error) error {
 	return apierror.New(code, "no controller answered: %s", strings.Join(messages, "; "))
 }
 
-// gather sends a request to every responsive controller. It fails only if none serves it.
-func gather[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
+// gatherResponses sends a request to every responsive controller. It fails only if none serves it.
+func gatherResponses[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
 	probes := make(chan probeResult, len(p.endpoints))
 	p.probeExcept(nil, probes)
 	var (
@@ -331,7 +331,7 @@ collect:
 			if windowEnd == nil {
 				windowEnd = time.After(gatherWindow)
 			}
-			attempts.Go(func() { responses[index], failures[index] = call(ctx, newSinglePool(probe.endpoint), policy, attempt) })
+			attempts.Go(func() { responses[index], failures[index] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt) })
 		case <-windowEnd:
 			break collect
 		case <-ctx.Done():

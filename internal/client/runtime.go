@@ -44,7 +44,7 @@ func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 // If several hold one circuit, the highest epoch wins.
 func (c *Client) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
 	request = c.addMinIndex(request)
-	responses, err := gather(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListCircuitsResponse, error) {
 		return e.runtime.ListCircuits(ctx, request)
 	})
 	if err != nil {

@@ -25,7 +25,7 @@ func Validate(transaction *apiv1.Transaction) error {
 	if count := len(transaction.Puts) + len(transaction.Deletes) + len(transaction.Updates) + len(transaction.Assertions); count > MaxOperations {
 		return newInvalid("operation_count=%d exceeds limit=%d", count, MaxOperations)
 	}
-	if err := require(!transaction.Prune || len(transaction.Puts) > 0, "prune requires at least one object"); err != nil {
+	if err := requireCondition(!transaction.Prune || len(transaction.Puts) > 0, "prune requires at least one object"); err != nil {
 		return err
 	}
 	if err := ValidatePuts(transaction.Puts); err != nil {
@@ -120,11 +120,11 @@ func validateBody(body Body) error {
 		return cmp.Or(validateText("cluster_id", body.ClusterId, 0, maxNameLength), validateLimit("session_ttl", body.SessionTtlMs),
 			validateLimit("max_isolation", body.MaxIsolationMs), validateCount("root_count", len(body.Roots), maxRoots))
 	case *apiv1.EnrollmentToken:
-		return cmp.Or(validateKey("secret_hash", body.SecretHash), ValidateName("target", body.Target), require(body.ExpiryMs > 0, "expiry_ms is required"),
-			require(body.TargetKind == apiv1.Kind_KIND_IDENTITY || body.TargetKind == apiv1.Kind_KIND_ROUTER, "target_kind must be identity or router"))
+		return cmp.Or(validateKey("secret_hash", body.SecretHash), ValidateName("target", body.Target), requireCondition(body.ExpiryMs > 0, "expiry_ms is required"),
+			requireCondition(body.TargetKind == apiv1.Kind_KIND_IDENTITY || body.TargetKind == apiv1.Kind_KIND_ROUTER, "target_kind must be identity or router"))
 	case *apiv1.EnrollmentKey:
 		return cmp.Or(ValidateName("name", body.Name), validateKey("secret_hash", body.SecretHash), validateAttributes(body.Attributes),
-			require(body.ExpiryMs > 0, "expiry_ms is required"))
+			requireCondition(body.ExpiryMs > 0, "expiry_ms is required"))
 	case *apiv1.OidcProvider:
 		return validateProvider(body)
 	}
@@ -145,16 +145,16 @@ func validateStaff(staff *apiv1.Staff) error {
 func validateRouter(router *apiv1.Router) error {
 	return cmp.Or(ValidateName("name", router.Name), validateAttributes(router.Attributes), validateOptionalName("region", router.Region),
 		validateOptionalKey("public_key", router.PublicKey), validateOptionalKey("exchange_key", router.ExchangeKey),
-		require((len(router.PublicKey) == 0) == (len(router.ExchangeKey) == 0), "public_key and exchange_key must be given together"),
+		requireCondition((len(router.PublicKey) == 0) == (len(router.ExchangeKey) == 0), "public_key and exchange_key must be given together"),
 		validateCount("uplink_count", len(router.Uplinks), maxUplinks), validateNames("uplink", router.Uplinks),
-		require(len(sortUnique(router.Uplinks)) == len(router.Uplinks), "uplinks has a duplicate"),
-		require(!router.Transit || len(router.Uplinks) == 0, "a transit router links to all other transit routers and takes no uplinks"))
+		requireCondition(len(sortUnique(router.Uplinks)) == len(router.Uplinks), "uplinks has a duplicate"),
+		requireCondition(!router.Transit || len(router.Uplinks) == 0, "a transit router links to all other transit routers and takes no uplinks"))
 }
 
 func validateSigningKeys(keys []*apiv1.SigningKey) error {
 	seen := map[uint32]bool{}
 	for _, key := range keys {
-		if err := cmp.Or(validateKey("signing key", key.GetPublicKey()), require(!seen[key.GetId()], "two signing keys have the same id")); err != nil {
+		if err := cmp.Or(validateKey("signing key", key.GetPublicKey()), requireCondition(!seen[key.GetId()], "two signing keys have the same id")); err != nil {
 			return err
 		}
 		seen[key.Id] = true
@@ -165,7 +165,7 @@ func validateSigningKeys(keys []*apiv1.SigningKey) error {
 func validateProvider(provider *apiv1.OidcProvider) error {
 	for _, mapping := range provider.Mappings {
 		if err := cmp.Or(validateText("mapping claim", mapping.GetClaim(), 1, maxTextLength), validateText("mapping value", mapping.GetValue(), 1, maxTextLength),
-			require(len(mapping.GetAttributes()) > 0, "a mapping has no attributes"), validateAttributes(mapping.GetAttributes())); err != nil {
+			requireCondition(len(mapping.GetAttributes()) > 0, "a mapping has no attributes"), validateAttributes(mapping.GetAttributes())); err != nil {
 			return err
 		}
 	}
@@ -178,9 +178,9 @@ func validateGrant(value grant) error {
 	identitiesError := validateSelector("identities", value.GetIdentities())
 	switch value.GetAction() {
 	case apiv1.Action_ACTION_DIAL, apiv1.Action_ACTION_BIND:
-		return cmp.Or(identitiesError, require(value.GetRouters() == nil, "routers applies only to action use_router"), validateSelector("services", value.GetServices()))
+		return cmp.Or(identitiesError, requireCondition(value.GetRouters() == nil, "routers applies only to action use_router"), validateSelector("services", value.GetServices()))
 	case apiv1.Action_ACTION_USE_ROUTER:
-		return cmp.Or(identitiesError, require(value.GetServices() == nil, "services does not apply to action use_router"), validateSelector("routers", value.GetRouters()))
+		return cmp.Or(identitiesError, requireCondition(value.GetServices() == nil, "services does not apply to action use_router"), validateSelector("routers", value.GetRouters()))
 	}
 	return newInvalid("action must be dial, bind or use_router")
 }
@@ -220,7 +220,7 @@ func validateUpdate(update *apiv1.Update) error {
 		return nil
 	case update.GetSetSigningKeys() != nil:
 		keys := update.GetSetSigningKeys().Keys
-		return cmp.Or(require(len(keys) > 0, "a controller needs at least one signing key"), validateSigningKeys(keys))
+		return cmp.Or(requireCondition(len(keys) > 0, "a controller needs at least one signing key"), validateSigningKeys(keys))
 	case update.GetEnroll() != nil:
 		request := update.GetEnroll()
 		return cmp.Or(validateKey("secret_hash", request.SecretHash),

@@ -84,7 +84,7 @@ func validateText(field, text string, minLength, maxLength int) error {
 	if len(text) < minLength || len(text) > maxLength {
 		return newInvalid("%s has %d bytes, expected %d to %d", field, len(text), minLength, maxLength)
 	}
-	return require(utf8.ValidString(text), field+" is not valid UTF-8")
+	return requireCondition(utf8.ValidString(text), field+" is not valid UTF-8")
 }
 
 func validateKey(field string, key []byte) error {
@@ -117,10 +117,10 @@ func validateLimit(field string, milliseconds uint32) error {
 }
 
 func validatePrecedence(precedence apiv1.Precedence) error {
-	return require(precedence >= apiv1.Precedence_PRECEDENCE_DEFAULT && precedence <= apiv1.Precedence_PRECEDENCE_STANDBY, "precedence must be default, preferred or standby")
+	return requireCondition(precedence >= apiv1.Precedence_PRECEDENCE_DEFAULT && precedence <= apiv1.Precedence_PRECEDENCE_STANDBY, "precedence must be default, preferred or standby")
 }
 
-func require(condition bool, message string) error {
+func requireCondition(condition bool, message string) error {
 	if condition {
 		return nil
 	}

@@ -79,7 +79,7 @@ func (c *Core) reconcileMembers() {
 		return
 	}
 	if c.isDiskStalled() || findController(c.served.Controllers, c.config.Self) == nil {
-		if c.abdicate() {
+		if c.transferToHealthyVoter() {
 			return
 		}
 	}
@@ -118,8 +118,8 @@ func (c *Core) reconcileMembers() {
 	}
 }
 
-// abdicate starts a transfer to a healthy voter, and reports whether there is one.
-func (c *Core) abdicate() bool {
+// transferToHealthyVoter starts a transfer to a healthy voter, and reports whether there is one.
+func (c *Core) transferToHealthyVoter() bool {
 	var candidates []uint64
 	for _, member := range c.log.membership.Members {
 		if !member.Learner && c.isCurrent(member) && findController(c.served.Controllers, getController(member.RaftId)) != nil {

@@ -21,7 +21,7 @@ type leafEntry struct {
 	id           uint32
 }
 
-func abbreviate(suffix string) uint32 {
+func computeAbbreviatedKey(suffix string) uint32 {
 	var padded [4]byte
 	copy(padded[:], suffix)
 	return binary.BigEndian.Uint32(padded[:])
@@ -40,7 +40,7 @@ func newLeaf(entries []leafEntry, lookup NameLookup) nameLeaf {
 	prefix := findCommonPrefix(lookup(entries[0].id), lookup(entries[len(entries)-1].id))
 	leaf := nameLeaf{strings.Clone(prefix), slices.Clone(entries)}
 	for index, entry := range entries {
-		leaf.entries[index].abbreviation = abbreviate(lookup(entry.id)[len(prefix):])
+		leaf.entries[index].abbreviation = computeAbbreviatedKey(lookup(entry.id)[len(prefix):])
 	}
 	return leaf
 }
@@ -54,7 +54,7 @@ func (l *nameLeaf) search(name string, lookup NameLookup) (offset int, found boo
 		}
 		return len(l.entries), false
 	}
-	abbreviation := abbreviate(suffix)
+	abbreviation := computeAbbreviatedKey(suffix)
 	offset = sort.Search(len(l.entries), func(index int) bool {
 		entry := l.entries[index]
 		if entry.abbreviation != abbreviation {
@@ -73,5 +73,5 @@ func (l *nameLeaf) insert(name string, id uint32, lookup NameLookup) {
 		*l = newLeaf(slices.Insert(l.entries, offset, leafEntry{id: id}), lookup)
 		return
 	}
-	l.entries = slices.Insert(l.entries, offset, leafEntry{abbreviate(name[len(l.prefix):]), id})
+	l.entries = slices.Insert(l.entries, offset, leafEntry{computeAbbreviatedKey(name[len(l.prefix):]), id})
 }
