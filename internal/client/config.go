@@ -23,6 +23,10 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 		RequestId: request.RequestId, Transaction: request.Transaction, DryRun: request.DryRun,
 		MinIndex: max(request.MinIndex, c.Index()),
 	}
+	// A request that is never sent has a known outcome, whatever the network does.
+	if err := apicodec.CheckRequestSize(int64(request.SizeVT()), apicodec.MaxApplyRequestSize); err != nil {
+		return nil, c.reportUnsettled(request.RequestId, err)
+	}
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
 		return e.config.Apply(ctx, request)
 	}

@@ -191,6 +191,10 @@ func TestOversizedWriteIsRefusedWithAKnownOutcome(t *testing.T) {
 	if !errors.Is(err, apierror.InvalidArgument) || !strings.Contains(err.Error(), "67108864") {
 		t.Errorf("error = %v, expected INVALID_ARGUMENT with the limit", err)
 	}
+	result := sendHTTP(t, c.newHTTPClient(c.files.AdminIdentity), c.formatURL(apiv1connect.ConfigServiceApplyProcedure), bytes.NewReader(make([]byte, 65<<20)))
+	if result.errorCode != "INVALID_ARGUMENT" || !strings.Contains(result.body, "67108864") {
+		t.Errorf("the controller's result = %+v, expected INVALID_ARGUMENT with the limit", result)
+	}
 }
 
 func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {

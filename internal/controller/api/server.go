@@ -29,7 +29,7 @@ import (
 const (
 	maxRequestSize      = 64 << 10
 	maxShareRequestSize = 4 << 20
-	maxApplyRequestSize = 64 << 20
+	maxApplyRequestSize = apicodec.MaxApplyRequestSize
 )
 
 // minCompressedSize keeps compression off the path of small replies.
@@ -121,10 +121,7 @@ func limitBody(next http.Handler, maxSize int64) http.Handler {
 		next.ServeHTTP(writer, request)
 	})
 	return checkBeforeBody(http.MaxBytesHandler(withCodedError, maxSize), func(request *http.Request) error {
-		if request.ContentLength > maxSize {
-			return apierror.New(apierror.InvalidArgument, "the request has %d bytes, expected at most %d", request.ContentLength, maxSize)
-		}
-		return nil
+		return apicodec.CheckRequestSize(request.ContentLength, maxSize)
 	})
 }
 
