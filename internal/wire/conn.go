@@ -62,8 +62,9 @@ type Conn struct {
 	lastReceived atomic.Int64
 	header       [headerSize]byte
 	received     *[]byte
-	// These two belong to the reader's goroutine. See SendReply.
+	// These three belong to the reader's goroutine. See SendReply.
 	writesReplies, hasReplies bool
+	readCount                 uint64
 
 	// mutex is a leaf in every lock order.
 	mutex    sync.Mutex
@@ -80,6 +81,7 @@ type Conn struct {
 func NewConn(transport net.Conn, limits Limits) *Conn {
 	conn := &Conn{transport: transport, limits: limits}
 	conn.lastReceived.Store(int64(clock.ReadProcessClock()))
+	conn.attachReplySocket()
 	return conn
 }
 
@@ -88,6 +90,9 @@ func (c *Conn) ReadFrame() (FrameType, []byte, error) {
 	if c.received != nil {
 		releaseBuffer(&receiveBuffers, c.received)
 		c.received = nil
+	}
+	if !c.writesReplies {
+		c.readCount++
 	}
 	if _, err := io.ReadFull(c.transport, c.header[:]); err != nil {
 		return 0, nil, err

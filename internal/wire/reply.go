@@ -26,24 +26,28 @@ func (l ReplyListener) Accept() (net.Conn, error) {
 // replySocket lies beneath TLS, because only there can it be seen that no received request is left.
 type replySocket struct {
 	net.Conn
-	// owner is set by the first SendReply, and belongs to the reader's goroutine.
+	// owner is nil until NewConn. Read is then called only by its ReadFrame.
 	owner  *Conn
 	reader socketReader
 }
 
 func (s *replySocket) Read(buffer []byte) (int, error) {
 	if s.owner != nil && !s.reader.hasUnread() {
+		s.owner.readCount++
 		s.owner.FlushReplies()
 	}
 	return s.reader.read(s.Conn, buffer)
 }
 
-func findReplySocket(transport net.Conn) *replySocket {
+// attachReplySocket does nothing unless transport comes from a ReplyListener.
+func (c *Conn) attachReplySocket() {
+	transport := c.transport
 	if secured, ok := transport.(*tls.Conn); ok {
 		transport = secured.NetConn()
 	}
-	socket, _ := transport.(*replySocket)
-	return socket
+	if socket, ok := transport.(*replySocket); ok {
+		socket.owner, c.writesReplies, c.readCount = c, true, 1
+	}
 }
 
 // SendReply is SendMessage for the goroutine that calls ReadFrame. On a
@@ -52,19 +56,16 @@ func findReplySocket(transport net.Conn) *replySocket {
 // start no goroutine. A peer that does not read then blocks ReadFrame.
 func (c *Conn) SendReply(message Message) error {
 	if !c.writesReplies {
-		socket := findReplySocket(c.transport)
-		if socket == nil {
-			return c.SendMessage(message)
-		}
-		socket.owner, c.writesReplies = c, true
+		return c.SendMessage(message)
 	}
 	c.hasReplies = true
 	return c.queueMessage(untilNextRead, message)
 }
 
-// HasReplies reports whether the socket was not read since the last SendReply.
-// The current frame had then arrived before that reply was queued.
-func (c *Conn) HasReplies() bool { return c.hasReplies }
+// ReadCount is for the goroutine that calls ReadFrame, and is positive after
+// the first frame. Two frames have the same count only if both had arrived
+// before ReadFrame returned the first.
+func (c *Conn) ReadCount() uint64 { return c.readCount }
 
 // FlushReplies writes what SendReply has queued. The reader's goroutine calls it before slow work.
 func (c *Conn) FlushReplies() {

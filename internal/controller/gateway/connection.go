@@ -58,8 +58,9 @@ type connection struct {
 
 	// access is guarded by the mutex of ingress.
 	access auth.Ingress
-	// dialStatus belongs to the reader's goroutine. It is that of the last inline dial.
-	dialStatus lease.Status
+	// These two belong to the reader's goroutine. dialStatus was read when wire.ReadCount was dialReadCount.
+	dialStatus    lease.Status
+	dialReadCount uint64
 
 	dialLane, repairLane, loginLane, lookupLane, backgroundLane schedule.Lane
 
@@ -204,10 +205,16 @@ func (c *connection) readMessages() error {
 		if frameType != wire.FrameMessage || c.ingress == nil && len(payload) > maxUnverifiedSize {
 			continue
 		}
-		if c.ingress != nil && c.tryInlineDial(payload) {
-			continue
+		var answered, mustQueue bool
+		if c.ingress != nil {
+			if answered, mustQueue = c.tryInlineDial(payload); answered {
+				continue
+			}
 		}
-		c.wire.FlushReplies()
+		if !mustQueue {
+			// Any other message may block or take long.
+			c.wire.FlushReplies()
+		}
 		received := &request{conn: c, arrivedAt: c.wire.LastReceived()}
 		if err := received.message.UnmarshalVT(payload); err != nil {
 			return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)
@@ -229,7 +236,7 @@ func (c *connection) readMessages() error {
 		case *wirev1.RouterMessage_Time:
 			c.gateway.deliverTime(c, body.Time)
 		default:
-			received.submit(len(payload))
+			received.submit(len(payload), mustQueue)
 		}
 		if err != nil {
 			c.gateway.logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -30,6 +32,7 @@ type dialBuffers struct {
 	reply    wirev1.DialReply
 	body     wirev1.ControllerMessage_Dial
 	message  wirev1.ControllerMessage
+	refusal  wirev1.ControllerMessage
 }
 
 var dialBufferPool = sync.Pool{New: func() any {
@@ -39,30 +42,62 @@ var dialBufferPool = sync.Pool{New: func() any {
 	return buffers
 }}
 
+// refusal is a prepared OVERLOADED reply.
+type refusal struct {
+	err  error
+	body wirev1.ControllerMessage_Error
+}
+
+// dialRefusals differ in their retry delays.
+var dialRefusals = func() (refusals [64]refusal) {
+	for i := range refusals {
+		refusals[i].err = schedule.NewOverloadError("the controller receives more dials than it can serve")
+		refusals[i].body.Error = apierror.ToProto(refusals[i].err)
+	}
+	return refusals
+}()
+
 // tryInlineDial answers payload on the reader's goroutine and without allocating,
-// if it is a plain dial that need not wait in the scheduler.
-func (c *connection) tryInlineDial(payload []byte) bool {
+// if it is a plain dial that need not wait. Otherwise mustQueue says whether
+// payload has already been denied the inline path.
+func (c *connection) tryInlineDial(payload []byte) (answered, mustQueue bool) {
 	buffers := dialBufferPool.Get().(*dialBuffers)
 	defer dialBufferPool.Put(buffers)
 	received, arrivedAt := &buffers.received, c.wire.LastReceived()
-	if !received.decode(payload) || received.requestID == 0 || !c.gateway.scheduler.AdmitInline(&c.dialLane, arrivedAt) {
-		return false
+	if !received.decode(payload) || received.requestID == 0 {
+		return false, false
 	}
+	switch c.gateway.scheduler.AdmitDial(&c.dialLane, received.device.IdentityId, arrivedAt) {
+	case schedule.Enqueue:
+		return false, true
+	case schedule.RunInline:
+		c.answerDial(buffers, arrivedAt)
+	case schedule.Shed:
+		shed := &dialRefusals[rand.N(len(dialRefusals))]
+		buffers.refusal.RequestId, buffers.refusal.Body = received.requestID, &shed.body
+		_ = c.wire.SendReply(&buffers.refusal)
+		c.metrics.observe(operationDial, shed.err, arrivedAt)
+	}
+	return true, false
+}
+
+// answerDial serves buffers.received on the reader's goroutine.
+func (c *connection) answerDial(buffers *dialBuffers, arrivedAt clock.Instant) {
 	// The reply is queued under the mutex, for the reason given at runCircuitRequest.
 	c.ingress.mutex.Lock()
 	defer c.ingress.mutex.Unlock()
 	if c.ingress.conn != c {
-		return true
+		return
 	}
 	// The boot clock costs a system call, so the dials that arrived together share one reading.
 	var state auth.State
-	if c.wire.HasReplies() {
+	if readCount := c.wire.ReadCount(); readCount == c.dialReadCount {
 		state = c.gateway.authority.ReadStateWithStatus(c.dialStatus)
 	} else {
 		state = c.gateway.authority.ReadState()
-		c.dialStatus = state.Status
+		c.dialStatus, c.dialReadCount = state.Status, readCount
 	}
-	reply := &buffers.message
+	received, reply := &buffers.received, &buffers.message
 	reply.RequestId = received.requestID
 	err := c.openCircuit(&state, &received.request, buffers)
 	if err != nil {
@@ -71,7 +106,6 @@ func (c *connection) tryInlineDial(payload []byte) bool {
 	}
 	_ = c.wire.SendReply(reply)
 	c.metrics.observe(operationDial, err, arrivedAt)
-	return true
 }
 
 // openCircuit authorizes, routes and records a new circuit, and fills in

@@ -37,7 +37,7 @@ func (r *repair) Run() {
 }
 
 // submit queues r. A repair is never shed, so a full lane blocks the reader instead.
-func (r *request) submit(size int) {
+func (r *request) submit(size int, mustQueue bool) {
 	c, scheduler := r.conn, r.conn.gateway.scheduler
 	lane, class, isRepair := &c.dialLane, schedule.Dial, false
 	switch body := r.message.Body.(type) {
@@ -72,7 +72,7 @@ func (r *request) submit(size int) {
 		task, class = &repair{r, class, size}, schedule.Dial
 	}
 	scheduler.Submit(lane, schedule.Request{
-		Task: task, Class: class, Required: isRepair, Cheap: class == schedule.Dial || class == schedule.Lookup,
+		Task: task, Class: class, Required: isRepair, Cheap: !mustQueue && (class == schedule.Dial || class == schedule.Lookup),
 		Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
 	})
 }

@@ -53,7 +53,7 @@ type phase struct {
 
 // offerLoad runs phases back to back, and waits for every answer.
 func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase) (*recorder, error) {
-	defer suspendCollections()()
+	postponeCollections()
 	var duration time.Duration
 	for _, next := range phases {
 		duration += next.duration
@@ -94,20 +94,19 @@ func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase
 	return measured, ctx.Err()
 }
 
-// suspendCollections collects garbage now, and then only when the heap has grown
+// postponeCollections collects garbage now, and then only when the heap has grown
 // by half of the available memory, at most maxGarbageSize. A collection delays
 // the senders and readers by tens of milliseconds, which would count as the server's latency.
-func suspendCollections() (resume func()) {
+func postponeCollections() {
 	memory, err := readAvailableMemory()
 	if err != nil {
-		return func() {}
+		return
 	}
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	percent := min(memory/2, maxGarbageSize) * 100 / stats.HeapAlloc
-	previous := debug.SetGCPercent(max(generatorGCPercent, int(percent)))
-	return func() { debug.SetGCPercent(previous) }
+	debug.SetGCPercent(max(generatorGCPercent, int(percent)))
 }
 
 func readAvailableMemory() (uint64, error) {

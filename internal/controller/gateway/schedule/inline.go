@@ -12,34 +12,43 @@ import (
 // A cheap task costs less than reading it, so handing it to a worker only adds
 // work. Each lane may instead run a budget of them per inlinePeriod on the
 // submitter's goroutine. The backlog of such tasks forms in the kernel, where no
-// queue timeout sees it, so the budget halves whenever sockets wait too long.
+// queue timeout sees it, so the budget falls whenever sockets wait too long.
 const (
 	inlinePeriod    = 50 * time.Millisecond
-	maxInlineBudget = 512
+	maxInlineBudget = 1024
 	probeInterval   = 20 * time.Millisecond
-	maxPollDelay    = 30 * time.Millisecond
+	maxPollDelay    = 50 * time.Millisecond
 )
 
-// AdmitInline reports whether lane is idle and within budget. The submitter
-// must then run one cheap task itself. It takes no lock.
-func (s *Scheduler) AdmitInline(lane *Lane, arrivedAt clock.Instant) bool {
-	if lane.unfinishedCount.Load() > 0 {
+// laneUsage counts a lane's cheap tasks in one inlinePeriod.
+type laneUsage struct {
+	periodEnd                  clock.Instant
+	inlineCount, overflowCount int32
+	identityCounts             [16]uint16
+}
+
+func (u *laneUsage) refresh(now clock.Instant) *laneUsage {
+	if now >= u.periodEnd {
+		*u = laneUsage{periodEnd: now.Add(inlinePeriod)}
+	}
+	return u
+}
+
+// tryInline runs request if its lane is idle and within budget. It takes no lock.
+func (s *Scheduler) tryInline(lane *Lane, request *Request) bool {
+	if !request.Cheap || lane.unfinishedCount.Load() > 0 || lane.usage.refresh(request.ArrivedAt).inlineCount >= s.inlineBudget.Load() {
 		return false
 	}
-	if arrivedAt >= lane.inlinePeriodEnd {
-		lane.inlinePeriodEnd, lane.inlineCount = arrivedAt.Add(inlinePeriod), 0
-	}
-	if lane.inlineCount >= s.inlineBudget.Load() {
-		return false
-	}
-	lane.inlineCount++
+	lane.usage.inlineCount++
+	request.Task.Run()
 	return true
 }
 
-func (s *Scheduler) adjustInlineBudget(pollDelay time.Duration) {
-	budget := s.inlineBudget.Load()
-	if pollDelay > maxPollDelay {
-		s.inlineBudget.Store(budget / 2)
+// adjustInlineBudget ignores a single long delay, which a collection or a sweep causes too.
+func (s *Scheduler) adjustInlineBudget(latestDelay time.Duration) {
+	budget, pollDelay := s.inlineBudget.Load(), min(latestDelay, s.previousPollDelay)
+	if s.previousPollDelay = latestDelay; pollDelay > maxPollDelay {
+		s.inlineBudget.Store(int32(time.Duration(budget) * maxPollDelay / pollDelay * 3 / 4))
 	} else {
 		s.inlineBudget.Store(min(budget+1+budget/8, maxInlineBudget))
 	}

@@ -93,9 +93,8 @@ type Lane struct {
 
 	// unfinishedCount counts the tasks that are queued or on a worker.
 	unfinishedCount atomic.Int32
-	// These two belong to the submitter of cheap tasks.
-	inlinePeriodEnd clock.Instant
-	inlineCount     int32
+	// usage belongs to the submitter of cheap tasks.
+	usage laneUsage
 
 	// The other fields are guarded by Scheduler.mutex.
 	requests        queue[Request]
@@ -125,6 +124,9 @@ type Scheduler struct {
 	done         chan struct{}
 	inlineBudget atomic.Int32
 	_            [64]byte // Keeps inlineBudget out of the cache line of mutex.
+	// previousPollDelay belongs to the poll probe.
+	previousPollDelay time.Duration
+	overflow          overflowLimiter
 
 	// mutex is a leaf: no Task method runs under it.
 	mutex         sync.Mutex
@@ -141,6 +143,7 @@ type Scheduler struct {
 func New(workerCount int) *Scheduler {
 	s := newScheduler(clock.ReadProcessClock)
 	s.idleBulkCount = max(1, workerCount/2)
+	s.overflow.interval = time.Second / time.Duration(overflowRatePerWorker*workerCount)
 	s.startPollProbe()
 	for range workerCount {
 		s.workers.Go(s.runWorker)
@@ -180,8 +183,7 @@ func (s *Scheduler) QueuedCount() int {
 
 // Submit runs request, queues it on lane, or refuses it at once.
 func (s *Scheduler) Submit(lane *Lane, request Request) {
-	if request.Cheap && s.AdmitInline(lane, request.ArrivedAt) {
-		request.Task.Run()
+	if s.tryInline(lane, &request) {
 		return
 	}
 	if reason := s.enqueue(lane, request); reason != "" {

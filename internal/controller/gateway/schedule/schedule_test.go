@@ -168,8 +168,12 @@ func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 	if count := countInline(); count != maxInlineBudget {
 		t.Errorf("inline count = %d, expected %d", count, maxInlineBudget)
 	}
+	sim.scheduler.adjustInlineBudget(time.Second)
+	if count := countInline(); count != maxInlineBudget {
+		t.Errorf("after one long poll delay, inline count = %d, expected %d", count, maxInlineBudget)
+	}
 	for range 10 {
-		sim.scheduler.adjustInlineBudget(maxPollDelay + 1)
+		sim.scheduler.adjustInlineBudget(2 * maxPollDelay)
 	}
 	if count := countInline(); count != 0 {
 		t.Errorf("after a long poll delay, inline count = %d, expected 0", count)
@@ -189,5 +193,33 @@ func TestBulkWorkLeavesWorkersFree(t *testing.T) {
 	<-done
 	if len(started) != 0 {
 		t.Error("both workers ran bulk tasks")
+	}
+}
+
+func TestDialAdmissionIsolatesNoisySources(t *testing.T) {
+	scheduler := newScheduler(nil)
+	scheduler.overflow.interval = time.Second / overflowRatePerWorker
+	scheduler.inlineBudget.Store(maxInlineBudget)
+	var noisyLane, quietLane Lane
+	var now clock.Instant
+	const floodCount, duration = 100_000, 5 * time.Second
+	counts := map[Admission]int{}
+	for ; now < clock.Instant(duration); now = now.Add(duration / floodCount) {
+		for range 5 {
+			counts[scheduler.AdmitDial(&noisyLane, 1, now)]++
+		}
+		if now.Sub(0)%time.Millisecond == 0 && scheduler.AdmitDial(&noisyLane, 2, now) != RunInline {
+			t.Fatalf("at %s, a quiet identity lost the inline path to a noisy one", now.Sub(0))
+		}
+	}
+	maxQueuedCount := int((duration + overflowBurst) / scheduler.overflow.interval)
+	if counts[RunInline] == 0 || counts[Shed] == 0 || counts[Enqueue] > maxQueuedCount || counts[Enqueue] < maxQueuedCount/2 {
+		t.Errorf("counts = %v, expected each admission, and about %d queued", counts, maxQueuedCount)
+	}
+	scheduler.inlineBudget.Store(0)
+	for range maxLaneOverflow {
+		if admission := scheduler.AdmitDial(&quietLane, 3, now); admission != Enqueue {
+			t.Fatalf("without an inline budget, a quiet router has admission=%d, expected %d", admission, Enqueue)
+		}
 	}
 }
