@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"strings"
 	"time"
 
@@ -46,7 +47,11 @@ var kinds = []kind{
 		}),
 	newStoredKind("enrollment-key", "enrollment-keys", apiv1.Kind_KIND_ENROLLMENT_KEY, "NAME ATTRIBUTES USES MAX_USES EXPIRES", (*apiv1.Object).GetEnrollmentKey,
 		func(key *apiv1.EnrollmentKey) []any {
-			return []any{key.Name, key.Attributes, key.UseCount, key.MaxUses, formatTime(key.ExpiryMs)}
+			maxUses := "unlimited"
+			if key.MaxUses != 0 {
+				maxUses = strconv.FormatUint(uint64(key.MaxUses), 10)
+			}
+			return []any{key.Name, key.Attributes, key.UseCount, maxUses, formatTime(key.ExpiryMs)}
 		}),
 	newStoredKind("oidc-provider", "oidc-providers", apiv1.Kind_KIND_OIDC_PROVIDER, "NAME ISSUER AUDIENCE", (*apiv1.Object).GetOidcProvider,
 		func(provider *apiv1.OidcProvider) []any {
