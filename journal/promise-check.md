@@ -58,7 +58,7 @@ The verdicts are model-labelled, by a model that had not written the changes.
 | 6010998: simulated devices repeat after `OUTCOME_UNKNOWN` | Acceptable: the deadline is the same and the latency includes the repeat. But it changed the workload, and repeats are not counted. "No failed connect" holds only for idempotent requests: 238 of 6,021 needed a repeat. |
 | da43c4c: canaries stay in their region | Acceptable. A canary in another region never exercised the restarted router. |
 | da43c4c: the demo has about half the load | A lighter workload. Acceptable for a demo, but no evidence that the old load passes on two cores. |
-| da43c4c: `region-loss` does not require F2 | Weaker, with no recorded reason. F2 violations still fail the run, and five other scenarios require F2. Whether takeover completes when routers die with the owners is no longer required anywhere that I found. Not rerun. |
+| da43c4c: `region-loss` does not require F2 | Weaker, with no recorded reason. F2 violations still fail the run, and five other scenarios require F2. Whether takeover completes when routers die with the owners is no longer required anywhere that I found. A later run gave the reason: every circuit that east's controllers own enters at an east router and ends with it, so there is nothing to take over and F2 reports `not_run`. |
 | The consensus simulation restores a sole voter's disk only if a router is a witness | Acceptable: no witness is reachable, which is a stated limit. The condition tests the Raft ID's generation, so it seems to exclude later copies from that member too. Runs in which routers keep counters still cover those. |
 | The same simulation keeps five voters when only wall clocks know the time | A real exception to "a step on one node is harmless", not a test error. It is now listed in the guarantees. |
 | be22949: timeouts and the restart allowance exclude periods in which the test process got no CPU | Weaker as written: the excluded time had no bound and was not reported, so nodes that spin would have extended their own deadlines. The values are unchanged, and lease limits and token lifetimes still use real time. The test now logs the excluded time, and fails a run that excludes more than half. Under `-race` on two shared cores it excluded 12 of 55 s. A single deadline can still stretch. |
