@@ -15,9 +15,11 @@ demo: build
 	bin/holdfast-sim run scenarios/demo.yaml --output out/demo
 
 # Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
+# The promise check runs alone: it fails if it gets no CPU for half of its run.
 test:
 	go test -race -exec true ./... > /dev/null
-	go test -race -count 1 -p 2 -timeout 30m ./...
+	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v /test/promises)
+	go test -race -count 1 -timeout 30m ./test/promises
 
 lint: bin/golangci-lint
 	go vet ./...
