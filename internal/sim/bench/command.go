@@ -137,8 +137,9 @@ type result struct {
 	PeakRSSBytes      uint64  `json:"peak_rss_bytes"`
 	CPUUsPerOperation float64 `json:"cpu_us_per_operation"`
 
-	RooflinePerSecond         float64 `json:"roofline_per_second,omitempty"`
-	RooflineCPUUsPerOperation float64 `json:"roofline_cpu_us_per_operation,omitempty"`
+	RooflinePerSecond         float64  `json:"roofline_per_second,omitempty"`
+	RooflineCPUUsPerOperation float64  `json:"roofline_cpu_us_per_operation,omitempty"`
+	RooflineGeneratorLagP99Ms *float64 `json:"roofline_generator_lag_p99_ms,omitempty"`
 	// BulkObjectsPerSecond is the rate of loading the identities, and BulkFinalObjectsPerSecond that of the last transaction.
 	BulkObjectsPerSecond      float64         `json:"bulk_objects_per_second"`
 	BulkFinalObjectsPerSecond float64         `json:"bulk_final_objects_per_second"`

@@ -2,16 +2,11 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
@@ -19,11 +14,10 @@ import (
 
 const (
 	// ratePerSender is well below what one goroutine can send.
-	ratePerSender = 25_000
+	ratePerSender = 12_500
 	// minSendPause bounds a sender's timer wake-ups. It adds up to that much latency.
-	minSendPause   = 200 * time.Microsecond
-	drainTimeout   = 30 * time.Second
-	maxGarbageSize = 12 << 30
+	minSendPause = 200 * time.Microsecond
+	drainTimeout = 30 * time.Second
 )
 
 // stream starts one operation without blocking. It is safe for concurrent use.
@@ -51,9 +45,8 @@ type phase struct {
 	duration time.Duration
 }
 
-// offerLoad runs phases back to back, and waits for every answer.
+// offerLoad runs phases back to back, and waits for every answer. The caller has called prepareHeap.
 func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase) (*recorder, error) {
-	postponeCollections()
 	var duration time.Duration
 	for _, next := range phases {
 		duration += next.duration
@@ -92,33 +85,6 @@ func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase
 		}
 	}
 	return measured, ctx.Err()
-}
-
-// postponeCollections collects garbage now, and then only when the heap has grown
-// by half of the available memory, at most maxGarbageSize. A collection delays
-// the senders and readers by tens of milliseconds, which would count as the server's latency.
-func postponeCollections() {
-	memory, err := readAvailableMemory()
-	if err != nil {
-		return
-	}
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	percent := min(memory/2, maxGarbageSize) * 100 / stats.HeapAlloc
-	debug.SetGCPercent(max(generatorGCPercent, int(percent)))
-}
-
-func readAvailableMemory() (uint64, error) {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, err
-	}
-	memory, err := filesystem.Meminfo()
-	if err != nil || memory.MemAvailableBytes == nil {
-		return 0, errors.Join(errors.New("read MemAvailable"), err)
-	}
-	return *memory.MemAvailableBytes, nil
 }
 
 // runSender issues one of senderCount independent Poisson processes.

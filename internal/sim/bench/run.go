@@ -8,6 +8,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/hugepage"
 )
 
 const (
@@ -42,6 +44,7 @@ func runBenchmark(ctx context.Context, settings *options, run func(*benchmark, c
 	}
 	b.result.CPUs = len(b.serverCPUs)
 	debug.SetGCPercent(generatorGCPercent)
+	go func() { _ = hugepage.AdviseHeap(ctx) }()
 	if b.directory, err = os.MkdirTemp("", "holdfast-bench-"); err != nil {
 		return nil, err
 	}
@@ -184,5 +187,6 @@ func (b *benchmark) measureRoofline(ctx context.Context, routers *fleet, offered
 		return err
 	}
 	b.result.RooflinePerSecond, b.result.RooflineCPUUsPerOperation = reported.computeRate(), reported.computeCPUPerOperation()
+	b.result.RooflineGeneratorLagP99Ms = reported.lags.findPercentile(0.99, reported.attemptedCount)
 	return nil
 }

@@ -54,7 +54,13 @@ func (m *measurement) computeCPUPerOperation() float64 {
 	return math.Round(float64(m.usage.cpuTime.Microseconds())/float64(max(1, m.attemptedCount))*10) / 10
 }
 
-func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*server, step phase) (*measurement, error) {
+func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*server, step phase, profileFile string) (*measurement, error) {
+	prepareHeap(step)
+	if profileFile != "" {
+		if err := servers[0].requestProfile(profileRequest{profileFile, step.duration}); err != nil {
+			return nil, err
+		}
+	}
 	before, err := readUsage(servers)
 	if err != nil {
 		return nil, err
@@ -104,12 +110,7 @@ func (b *benchmark) findRate(ctx context.Context, offered load, servers []*serve
 		}
 	}
 	for ; rate >= minRate || rate == b.rate; rate *= backOffFactor {
-		if profileFile != "" {
-			if err := servers[0].requestProfile(profileRequest{profileFile, b.duration}); err != nil {
-				return nil, err
-			}
-		}
-		if m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration}); err != nil || b.rate != 0 || m.isWithinLimit() {
+		if m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration}, profileFile); err != nil || b.rate != 0 || m.isWithinLimit() {
 			return m, err
 		}
 	}
@@ -122,7 +123,7 @@ func (b *benchmark) searchRate(ctx context.Context, offered load, servers []*ser
 	for rate := offered.initialRate * float64(len(b.serverCPUs)); rate >= minRate && rate <= maxRate && failed > passed*searchPrecision; {
 		withinLimit := false
 		for try := 0; try < 2 && !withinLimit; try++ {
-			m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration / stepsPerMeasurement})
+			m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration / stepsPerMeasurement}, "")
 			if err != nil {
 				return 0, err
 			}
@@ -160,10 +161,12 @@ type overloadResult struct {
 func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate float64) (*overloadResult, error) {
 	const stableWindowCount = int(time.Second / windowLength)
 	overloadDuration := (b.duration / 2).Truncate(windowLength)
+	phases := []phase{{overloadFactor * peakRate, overloadDuration}, {normalFactor * peakRate, 5 * time.Second}}
+	prepareHeap(phases...)
 	if offered.statusGap != nil {
 		offered.statusGap.Store(0)
 	}
-	outcomes, err := b.offerLoad(ctx, offered, phase{overloadFactor * peakRate, overloadDuration}, phase{normalFactor * peakRate, 5 * time.Second})
+	outcomes, err := b.offerLoad(ctx, offered, phases...)
 	if err != nil {
 		return nil, err
 	}
