@@ -112,9 +112,9 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 	}
 	r.machine.Publish(r.index)
 	report.Index, report.LastWrite = r.index, r.lastWrite
-	report.Controllers, report.RequestCount = r.machine.Controllers(), r.requests.countRecords()
+	report.Controllers, report.RequestCount = r.machine.Controllers(), r.requests.records.countElements()
 	if report.RequestCount > 0 {
-		report.NextExpiryMs = r.requests.getRecord(r.requests.firstOrdinal).timeMs + requestRetention.Milliseconds()
+		report.NextExpiryMs = r.requests.getRecord(r.requests.records.firstOrdinal).timeMs + requestRetention.Milliseconds()
 	}
 	return report, nil
 }
@@ -139,7 +139,7 @@ func (r *Replica) applyProposal(proposal *peerv1.Proposal) (requestRecord, error
 	}
 	r.timeMs = max(r.timeMs, proposal.TimeMs)
 	r.requests.expireRecords(r.timeMs - requestRetention.Milliseconds())
-	record := requestRecord{key: key, index: r.index, timeMs: r.timeMs, kind: kindAborted}
+	record := requestRecord{recordHeader: recordHeader{key: key, index: r.index, timeMs: r.timeMs, kind: kindAborted}}
 	if !proposal.Abort {
 		result, err := r.machine.Apply(r.index, time.UnixMilli(r.timeMs), proposal.Command)
 		if err == nil {

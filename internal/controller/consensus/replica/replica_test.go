@@ -114,8 +114,10 @@ func TestRequestTableSpansChunksAndViewsStayIntact(t *testing.T) {
 		if err != nil || outcome.Index != uint64(2*earlier+1) || string(outcome.Result) != formatCommand(earlier) {
 			t.Fatalf("retry of request %d after request %d: outcome = %+v, error = %v", earlier, ordinal, outcome, err)
 		}
-		if count := state.requests.countRecords(); count > ordinal-earlier+2 || len(state.requests.ordinals) != count || len(state.requests.chunks) > 3 {
-			t.Fatalf("after request %d: record_count=%d key_count=%d chunk_count=%d", ordinal, count, len(state.requests.ordinals), len(state.requests.chunks))
+		table := &state.requests
+		count, payloadCount := table.records.countElements(), table.payloads.countElements()
+		if count > ordinal-earlier+2 || len(table.ordinals) != count || len(table.records.chunks) > 3 || payloadCount > count/3+2 {
+			t.Fatalf("after request %d: record_count=%d key_count=%d chunk_count=%d payload_count=%d", ordinal, count, len(table.ordinals), len(table.records.chunks), payloadCount)
 		}
 		if ordinal%500 == 0 {
 			view := state.Capture()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -30,11 +29,15 @@ const (
 	kindAborted  outcomeKind = 3
 )
 
-type requestRecord struct {
+type recordHeader struct {
 	key    requestKey
 	index  uint64
 	timeMs int64
 	kind   outcomeKind
+}
+
+type requestRecord struct {
+	recordHeader
 	// payload is the result, or an encoded apiv1.Error for kindRejected.
 	payload []byte
 }
@@ -54,27 +57,27 @@ func (r requestRecord) decodeOutcome(requestID string) (Outcome, error) {
 	return outcome, nil
 }
 
-// chunkLength is the number of records in one allocation. One growing slice
-// would stall every member at the same index while it is copied.
-const chunkLength = 1024
-
-// recordQueue holds records in log order. No record is ever overwritten, so a
-// copy of the struct is an immutable view.
-type recordQueue struct {
-	chunks []*[chunkLength]requestRecord
-	// An ordinal counts the records that were added earlier. chunks[0] holds firstOrdinal.
-	firstOrdinal, nextOrdinal int
+// storedRecord holds no pointer, so the garbage collector never scans the millions of them.
+type storedRecord struct {
+	recordHeader
+	payloadOrdinal int
 }
 
-func (q *recordQueue) countRecords() int { return q.nextOrdinal - q.firstOrdinal }
+// recordLog holds records in log order. A copy of the struct is an immutable view.
+type recordLog struct {
+	records queue[storedRecord]
+	// payloads has one element for each run of equal payloads.
+	payloads queue[[]byte]
+}
 
-func (q *recordQueue) getRecord(ordinal int) *requestRecord {
-	return &q.chunks[ordinal/chunkLength-q.firstOrdinal/chunkLength][ordinal%chunkLength]
+func (l *recordLog) getRecord(ordinal int) requestRecord {
+	stored := l.records.getElement(ordinal)
+	return requestRecord{stored.recordHeader, *l.payloads.getElement(stored.payloadOrdinal)}
 }
 
 // requestTable holds the first result of each recent request ID.
 type requestTable struct {
-	recordQueue
+	recordLog
 	ordinals map[requestKey]int
 }
 
@@ -83,34 +86,28 @@ func (t *requestTable) findRecord(key requestKey) (requestRecord, bool) {
 	if !found {
 		return requestRecord{}, false
 	}
-	return *t.getRecord(ordinal), true
+	return t.getRecord(ordinal), true
 }
 
 func (t *requestTable) addRecord(record requestRecord) {
 	if t.ordinals == nil {
 		t.ordinals = make(map[requestKey]int)
 	}
-	if t.countRecords() > 0 {
-		// Consecutive results are often equal, and one copy is less for the garbage collector to mark.
-		if previous := t.getRecord(t.nextOrdinal - 1).payload; bytes.Equal(previous, record.payload) {
-			record.payload = previous
-		}
+	if t.payloads.countElements() == 0 || !bytes.Equal(*t.payloads.getElement(t.payloads.nextOrdinal - 1), record.payload) {
+		t.payloads.pushElement(record.payload)
 	}
-	if t.nextOrdinal%chunkLength == 0 {
-		t.chunks = append(t.chunks, new([chunkLength]requestRecord))
-	}
-	t.ordinals[record.key], *t.getRecord(t.nextOrdinal) = t.nextOrdinal, record
-	t.nextOrdinal++
+	t.ordinals[record.key] = t.records.nextOrdinal
+	t.records.pushElement(storedRecord{record.recordHeader, t.payloads.nextOrdinal - 1})
 }
 
 func (t *requestTable) expireRecords(beforeMs int64) {
-	firstChunk, ordinal := t.firstOrdinal/chunkLength, t.firstOrdinal
-	for ; ordinal < t.nextOrdinal && t.getRecord(ordinal).timeMs < beforeMs; ordinal++ {
-		delete(t.ordinals, t.getRecord(ordinal).key)
+	for t.records.countElements() > 0 {
+		oldest := t.records.getElement(t.records.firstOrdinal)
+		t.payloads.dropElementsBelow(oldest.payloadOrdinal)
+		if oldest.timeMs >= beforeMs {
+			return
+		}
+		delete(t.ordinals, oldest.key)
+		t.records.dropElementsBelow(t.records.firstOrdinal + 1)
 	}
-	if expiredCount := ordinal/chunkLength - firstChunk; expiredCount > 0 {
-		// A view may still read the expired chunks, and a reslice would keep them reachable.
-		t.chunks = slices.Clone(t.chunks[expiredCount:])
-	}
-	t.firstOrdinal = ordinal
 }

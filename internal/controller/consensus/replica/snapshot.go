@@ -31,7 +31,7 @@ var ErrCorruptSnapshot = errors.New("snapshot is corrupt")
 // Snapshot is an immutable view of a Replica.
 type Snapshot struct {
 	Header       *peerv1.SnapshotHeader
-	records      recordQueue
+	requests     recordLog
 	writeMachine func(io.Writer) error
 }
 
@@ -40,9 +40,9 @@ func (r *Replica) Capture() Snapshot {
 	return Snapshot{
 		Header: &peerv1.SnapshotHeader{
 			ClusterId: r.clusterID, Index: r.index, Term: r.term, TimeMs: r.timeMs,
-			RequestCount: uint64(r.requests.countRecords()), LastWrite: r.lastWrite,
+			RequestCount: uint64(r.requests.records.countElements()), LastWrite: r.lastWrite,
 		},
-		records:      r.requests.recordQueue,
+		requests:     r.requests.recordLog,
 		writeMachine: r.machine.Capture(),
 	}
 }
@@ -57,8 +57,8 @@ func (s Snapshot) Encode(destination io.Writer) error {
 		return err
 	}
 	var buffer []byte
-	for ordinal := s.records.firstOrdinal; ordinal < s.records.nextOrdinal; ordinal++ {
-		record := s.records.getRecord(ordinal)
+	for ordinal := s.requests.records.firstOrdinal; ordinal < s.requests.records.nextOrdinal; ordinal++ {
+		record := s.requests.getRecord(ordinal)
 		buffer = append(buffer[:0], record.key[:]...)
 		buffer = binary.BigEndian.AppendUint64(buffer, record.index)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.timeMs))
@@ -134,10 +134,12 @@ func readRecord(reader io.Reader) (requestRecord, error) {
 		return requestRecord{}, fmt.Errorf("request result is too large: size=%d limit=%d", payloadSize, maxPayloadSize)
 	}
 	record := requestRecord{
-		key:     requestKey(header[:16]),
-		index:   binary.BigEndian.Uint64(header[16:]),
-		timeMs:  int64(binary.BigEndian.Uint64(header[24:])),
-		kind:    outcomeKind(header[32]),
+		recordHeader: recordHeader{
+			key:    requestKey(header[:16]),
+			index:  binary.BigEndian.Uint64(header[16:]),
+			timeMs: int64(binary.BigEndian.Uint64(header[24:])),
+			kind:   outcomeKind(header[32]),
+		},
 		payload: make([]byte, payloadSize),
 	}
 	_, err := io.ReadFull(reader, record.payload)
