@@ -20,6 +20,9 @@ const (
 	busyRoundInterval = 100 * time.Millisecond
 	// minRoundInterval lets new requests share a round while another is in flight.
 	minRoundInterval = 5 * time.Millisecond
+	// batchingWriteCount is the number of writes in flight from which minRoundInterval always applies.
+	// A round releases its writes together, so they then share fewer messages and fsyncs.
+	batchingWriteCount = 32
 	// roundTimeout is when an unanswered round is forgotten.
 	roundTimeout       = 2 * time.Second
 	maxUnappliedRounds = 64
@@ -83,7 +86,7 @@ func (c *Core) startRound() {
 	}
 	interval := renewalInterval
 	switch {
-	case c.requests.needsRound && len(renewal.rounds) == 0:
+	case c.requests.needsRound && len(renewal.rounds) == 0 && len(c.requests.writes) < batchingWriteCount:
 		interval = 0
 	case c.requests.needsRound:
 		interval = minRoundInterval
