@@ -331,7 +331,9 @@ collect:
 			if windowEnd == nil {
 				windowEnd = time.After(gatherWindow)
 			}
-			attempts.Go(func() { responses[index], failures[index] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt) })
+			attempts.Go(func() {
+				responses[index], failures[index] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt)
+			})
 		case <-windowEnd:
 			break collect
 		case <-ctx.Done():

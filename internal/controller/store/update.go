@@ -116,7 +116,8 @@ func (e *edit) redeemKey(key *apiv1.EnrollmentKey, request *apiv1.Enroll) (err e
 	case key.MaxUses != 0 && key.UseCount >= key.MaxUses:
 		return apierror.New(apierror.Unauthenticated, "enrollment key %q reached max_uses=%d", key.Name, key.MaxUses)
 	case key.ClaimExisting && (!isInScope || len(identity.PublicKey) > 0):
-		return apierror.New(apierror.PermissionDenied, "enrollment key %q cannot claim identity %q", key.Name, request.Name)
+		return apierror.New(apierror.PermissionDenied, "enrollment key %q cannot claim identity %q: it must exist, have all of the key's attributes, have no key yet, and be neither admin nor staff",
+			key.Name, request.Name)
 	case !key.ClaimExisting && identity != nil:
 		return apierror.New(apierror.Conflict, "identity %q already exists", request.Name)
 	case !key.ClaimExisting:
