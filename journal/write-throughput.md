@@ -25,11 +25,50 @@ Saturated (40,000 offered, scale 0.2), in answers a second and processor time fo
 Connect and their garbage. A streaming or batching procedure would remove most of that. It was not built: only a client with thousands of concurrent single writes would gain, and such
 a client can use one transaction.
 
-On an idle machine the open-loop result is 6,672 a second against etcd's 7,276 (`bench/peers/README.md`), a miss by 8%. Runs of 10 s fail on p99 of 50 to 250 ms
-with p50 near 15 ms. Snapshots, which all five members write at about the same index to one disk, and garbage collection are the suspects. Neither is confirmed.
+## The tail of single writes
+
+The first open-loop result was 6,672 a second against etcd's 7,276, with p50 far below the limit. A trace of every slow write, fsync, apply, snapshot and collection
+(10,000 a second for 10 s) put all slow writes inside two snapshots. The five members started each within 170 ms of one another, took 340 to 490 ms, and collected garbage two or three times meanwhile.
+
+Each row adds one change to the row above. `holdfast-sim bench write --rate R --duration D` with tracing and profiling, variants alternating, other work confined to four other processors:
+
+| Change | p99 in ms, three runs | CPU µs per write |
+|---|---|---|
+| 13,000 a second for 12 s: start | 138, 85, 126 | 515 to 522 |
+| Encode identities through one reused message (87 MB of garbage per snapshot down to 2.6 MB) | 66, 52, 54 | 516 to 523 |
+| Start each snapshot at a random 1 to 2 times the threshold, which also makes them a third rarer | 57, 39, 34 | 513 to 523 |
+| 17,000 a second for 12 s: the row above | 52, 75, 58 | 399 to 404 |
+| Request table in chunks, and one copy of the store's root per write, not two (measured together) | 50, 47, 36 | 396 to 403 |
+| 17,000 a second for 20 s: the row above | 70, 71, 60 | 391 to 397 |
+| No pointer in the request table's records | 62, 51, 50 | 392 to 395 |
+| ReadIndex rounds 5 ms apart while 32 writes are in flight | 55, 44, 42 | 348 to 358 |
+
+The chunks came from the trace too: all appliers stalled for 30 to 50 ms at one index, which fits the copying of one growing slice. The random threshold costs memory: up to twice as many entries are kept.
+
+Spacing the rounds was first rejected (aa6e879): in the 12 s runs at 17,000 it gave 52, 49 and 43 ms against 50, 47 and 36. The longer runs reversed that, and the saving of processor time was the same in every run.
+It can delay a linearizable read by 5 ms, or until the next tick if nothing else happens. The condition of 32 writes keeps a few closed-loop writers from waiting for one another; other values were not compared.
+
+Not built: keeping only a short tail of the Raft log in memory, which would shorten each collection. A follower that is a second behind at full rate would need a snapshot message,
+and could be behind the tail again when it has caught up.
+
+## One large transaction
+
+`holdfast apply` of 306,000 objects ended in `OUTCOME_UNKNOWN` when five controllers shared two processors. The trace showed why. Applying took over 3 s, so the origin sent the write again.
+The leader then copied it twice for each of four peers on its consensus loop, in the middle of the applier's garbage collection, and stalled for up to 2.8 s.
+
+Six applies each, with `holdfast dev` and the command on two pinned processors:
+
+| | `OUTCOME_UNKNOWN` | Elections | Longest pause of a loop |
+|---|---|---|---|
+| Start | 4 | 2 | 1.3 s |
+| Send again only once the local log is applied | 0 | 0 | 0.46 s |
+| Also encode the log lane's messages on a goroutine for each peer | 0 | 0 | under 0.4 s |
+
+On two processors that other builds also used, at the lowest priority, one of three applies still ended that way. The origin still copies the command once on its loop.
 
 ## Wrong guesses
 
+- I expected records without pointers to cut the collector's time. Its total stayed at 12.3 to 12.8 s per run, so the lower p99 of that row has no confirmed cause.
 - The last transaction of a 3-million load ran at 52,000/s against 74,000 overall, so I suspected growth. The times of all 60 transactions are flat: the first ten average 596 ms and
   the last ten 643 ms, with single ones up to 911 ms. `bulk_final_objects_per_second` is one sample.
 - Dropping the view cache at a service or policy edit looked expensive. The first 1,000 views after an edit cost 32 to 47 ms of one processor in total, so the cache stays as it is.
