@@ -77,3 +77,38 @@ four were void. Four more were aborted before they had figures.
 
 Both P5 failures are intact streams that waited over 1 s for a reply. The run without pacing stalled for seconds at the hosting restarts,
 which suggests that pacing matters on a saturated machine. One void run does not show it. An earlier trial of main with seed 1 passed.
+
+## A window for idle circuits
+
+At full scale (run 6 in [congestion collapse](congestion-collapse.md)) the second transit death stalled intact streams for up to 1.6 s.
+All 124 gaps over 400 ms from 56 to 59 s were on one link, from a transit router to one of the busiest egresses. Every ingress had moved its
+idle circuits within the same second, and the switches queued on that link ahead of live traffic. Each late switch was also repeated,
+with a probe. Whether the link or the egress's reader was the slow part was not measured.
+
+| Option | Verdict |
+|---|---|
+| A longer deferral | Only moves the load at which it happens, and delays new backups in every network. Not built. |
+| Back off the repeats | They start at 300 ms, so this gains little in the first second. Not built. |
+| A low-priority queue at the egress | Reorders a circuit's switch and its data. Not built. |
+| A window of unacknowledged switches for each ingress and egress | Chosen. With an eighth of the circuits as the window, the queue at the egress is an eighth of the burst, however slow it is. |
+
+The same commit spares the first probes toward an egress whose own links are down. `hot-service.yaml` on one machine, alternating:
+
+| Build | Seed | T1 warm | T1 cold | Warm, silent death | Warm, reset | T4 p99, silent / reset | Million TCP segments | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| cf16d79 | 12 | 172 / 219 | 196 / 241 | 176 / 194 | 139 / 192 | 754 / 200 | 9.86 | pass |
+| cf16d79 | 13 | 104 / 248 | 182 / 304 | 245 / 250 | 91 / 103 | 769 / 200 | 9.42 | pass |
+| cf16d79 | 14 | 143 / 248 | 193 / 279 | 244 / 249 | 153 / 202 | 782 / 250 | 9.34 | pass |
+| 75fe9b3, shared packets | 12 | 172 / 248 | 210 / 251 | 180 / 252 | 119 / 167 | 886 / 200 | 9.47 | pass |
+| 75fe9b3, shared packets | 13 | 134 / 248 | 155 / 255 | 150 / 253 | 87 / 106 | 815 / 200 | 8.98 | pass |
+| 75fe9b3, shared packets | 14 | - | - | - | 5312 / 6127 | 14298 / 14279 | 11.46 | fail |
+| f3d57bb, and the window | 12 | 183 / 306 | 241 / 410 | 212 / 289 | 272 / 350 | 790 / 315 | 9.65 | pass |
+| f3d57bb, and the window | 13 | 127 / 247 | 158 / 256 | 195 / 251 | 123 / 175 | 800 / 200 | 9.28 | pass |
+| f3d57bb, and the window | 14 | 109 / 248 | 247 / 353 | 145 / 252 | 114 / 172 | 807 / 200 | 9.29 | pass |
+| d47e753, and measured controllers | 12 | 178 / 237 | 216 / 318 | 182 / 187 | 217 / 289 | 767 / 200 | 9.44 | pass |
+| d47e753, and measured controllers | 13 | 100 / 250 | 157 / 256 | 149 / 252 | 91 / 97 | 782 / 200 | 9.23 | pass |
+| d47e753, and measured controllers | 14 | 104 / 247 | 208 / 328 | 146 / 251 | 117 / 202 | 737 / 200 | 9.19 | pass |
+
+Here the egress is fast enough that the window gains nothing measurable, and seed 12 is slower with it after the reset. The evidence for it is
+the full-scale runs alone. The failed run is void: the host took half of the machine's processor time, set-up took 57 s and not 14, and
+the generator's p99 lag was 1.2 s. It does show what a starved network did without the window: gaps of 14 s, and 985 failed connects.
