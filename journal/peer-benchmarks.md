@@ -16,3 +16,7 @@ authentication, a precomputed value, no background load. `bench/peers/README.md`
 
 **Failures.** A limit of 110 s for each run cut off two of three etcd searches: steps of 2 s pass at rates that 10 s runs fail, and each retry lowers the rate by only 8%.
 The nested module stopped building when the parent gained a dependency, until `go mod tidy`.
+
+**The host matters as much.** etcd's single puts were 7,276 a second in the first comparison and 13,512 in a later one, with the same version and flags. Holdfast's gain from 6,672 is therefore
+partly the machine's, and only alternating runs compare. One etcd search fell below 1,500 a second and was cut off; steal time was 49% just afterwards. Since then each run records steal time from `/proc/stat`.
+The later write runs use `--duration 5s`, so that enough pairs fit between such periods. That was chosen after the first runs of 10 s, and it favors Holdfast, so the README shows both.

@@ -18,6 +18,14 @@ The machine was a 32-core AMD EPYC VM under other load (load average 138 to 185)
 The worst ratio seen was 0.57, with the profiler on and `GOMAXPROCS=32` at a similar load. The overlay spends a third more CPU than the relays and can still be faster,
 because a router decrypts and encrypts on separate goroutines and a relay does both on one.
 
+On eight otherwise idle processors (`taskset -c 0-7`, `-count 3`, commit 3a21b2c, no steal time):
+
+| Run | Overlay MB/s | Relays MB/s | Ratio | Overlay CPU s/GB | Relays CPU s/GB |
+|---|---|---|---|---|---|
+| 1 | 745 | 537 | 1.39 | 8.9 | 7.1 |
+| 2 | 741 | 526 | 1.41 | 9.1 | 7.4 |
+| 3 | 881 | 624 | 1.41 | 7.6 | 5.9 |
+
 ## Where the time goes
 
 The profile of both chains together: system calls 39%, AES-GCM 28%, `memmove` 11%. Each end copies a byte twice: into the
