@@ -17,7 +17,7 @@ Each ingress has its own table and mutex. Its requests run in order anyway, so o
 ## Finding revoked circuits
 
 An index from identity, host and service to circuits would add three links to each record and three cache misses to each dial. Instead a sweep
-scans all records. The store says which identities and services may have lost access, two 8 KiB bit filters hold them, and policy is evaluated
+scans all records. The store says which identities and services may have lost access, 8 KiB bit filters hold them, and policy is evaluated
 only for the records that match. With 2 million circuits, on a heavily shared machine and four goroutines:
 
 | Sweep | Duration |
@@ -30,8 +30,11 @@ The second kind grows with the circuits, so at 20 million it will miss the 2 s b
 ## Mistakes
 
 - The difference between two snapshots misses access that was granted and lost between them. The sweep now also checks every circuit that was
-  authorized after its previous snapshot. Under a constant stream of deletions that evaluates each new circuit twice, which is 3 to 4% of a
-  controller's time at full dial rate.
+  authorized after its previous snapshot. Under a constant stream of deletions that evaluates each new circuit twice, which was 3 to 4% of a
+  controller's time at full dial rate. A tracker now compares each snapshot that it sees with the one before, so only the circuits that were
+  authorized at an index that it skipped are checked again. Sweeps fell from 1.45 to 0.39 µs per dial.
+- A circuit that a sweep found allowed kept its old index, so access that the sweep saw between two tracked snapshots could be lost unnoticed.
+  I found this by reading, and did not reproduce it. The sweep now raises the index.
 - A circuit that was delegated to a controller behind its index was accepted unchecked, and stayed so unless a later change touched it. A test
   caught it. Such a record is now marked deferred, and every sweep checks it until the controller has caught up.
 - With a pause of four times a sweep's duration, 20 deletions a second cost 0.3 cores. The pause is now 16 times the duration, at most 500 ms.

@@ -31,7 +31,7 @@ still go to the workers.
 - Idle machine, together with the two small changes that follow it (see [dial-path.md](dial-path.md)): 235,000 and 236,000/s.
 
 Alone, this would never shed, because its backlog is in the kernel. So each lane has a budget of inline requests per 50 ms, and the rest
-takes the queue. A timestamp sent through a pipe every 20 ms measures how long a readable descriptor waits. Above 30 ms the budget halves.
+takes the queue. A timestamp sent through a pipe every 20 ms measures how long a readable descriptor waits. Above 30 ms the budget halved (but see below).
 The busiest routers lose their inline path first, and the queue's timeouts and per-identity limits then apply to them.
 
 ## What the tests found
@@ -39,7 +39,21 @@ The busiest routers lose their inline path first, and the queue's timeouts and p
 - Congestion was first measured from when a class's list of lanes became non-empty. A single busy lane empties that list on every turn, so it
   never counted as congested, and a quiet identity behind a noisy one lost 86 of 1,000 logins. It is now measured from the count of requests.
 
-## Known limit
+## After dials became cheaper
 
-Between the highest rate with p99 under 50 ms and about 1.3 times that, shedding lowers goodput a little instead of raising it: offered
-290,000/s, three runs on a slower VM answered 221,000 to 248,000/s.
+Once an inline dial cost about half of a queued one (25731d8, [dial-path.md](dial-path.md)), losing the budget was a collapse: one slow probe sent
+dials to the queue, which made the next probe slower. These are single runs on a shared VM.
+
+| Version | Offered | Answered |
+|---|---|---|
+| Every dial beyond the budget is queued | 567,000/s | 322,000/s |
+| They are queued at a bounded rate, and the rest refused from prepared replies | 539,000/s | 363,000/s |
+| | 1,260,000/s | 348,000/s |
+| Also, the budget falls only after two probes above 50 ms (6edc5ea, chosen) | 990,000/s | 755,000/s |
+
+Cheap refusals alone gained little, against my expectation. The threshold mattered more: near the highest rate a poll delay of 30 ms is normal,
+and a longer delay is what makes batches large. A budget that halves on one probe and grows by an eighth is stable only while fewer than about 15%
+of the probes are slow. The price is that overload may now delay consensus and Status by 50 ms instead of 30.
+
+A dial that is refused without the queue is not subject to its limits for one identity, so an identity may now use only a quarter of its
+router's inline budget.
