@@ -70,7 +70,7 @@ func verifyLeaseExpiry(h *history, v *verdict) {
 	for limit, calls := range map[time.Duration][]call{h.Limit: h.listLogins(), 2 * h.Limit: slices.Concat(h.listLocalReads(), h.listDials())} {
 		for _, o := range h.Outages {
 			for _, c := range calls {
-				if (interval{o.Start + limit, o.End}).contains(c.interval) {
+				if (interval{o.Start + limit, o.End}).contains(c.interval) && o.affectsCall(c) {
 					v.require(c.Code != codeOK, "success %s after quorum was lost: %+v", c.Start-o.Start, c)
 				}
 			}

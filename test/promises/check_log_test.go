@@ -49,7 +49,7 @@ func verifyRefusals(h *history, v *verdict) {
 	}
 	for _, o := range h.Outages {
 		for _, request := range requests {
-			if !o.overlaps(request.interval) {
+			if !o.overlaps(request.interval) || !o.affectsCall(request) {
 				continue
 			}
 			if o.contains(request.interval) {

@@ -62,6 +62,8 @@ type cluster struct {
 	devices      []*sdk.Client
 	proxyAddress string
 	lastID       atomic.Uint64
+	// partition is nil while the relays pass everything.
+	partition atomic.Pointer[partition]
 	// workload ends when the clients must stop.
 	workload     context.Context
 	stopWorkload context.CancelFunc

@@ -34,6 +34,10 @@ var (
 		{"forced recovery", (*injector).runForcedRecovery},
 		{"restore", (*injector).runRestore},
 	}, requiredEpisodes...)
+	partitionEpisodes = []episode{
+		{"minority partition", (*injector).runMinorityPartition},
+		{"partition churn", (*injector).runPartitionChurn},
+	}
 )
 
 // repairPeriod allows for silence detection, a takeover and a reroute, twice over.
@@ -122,6 +126,40 @@ func (j *injector) runMinorityLoss() {
 	}
 	j.sleepBetween(time.Second, 2*time.Second)
 	j.recordInterval(&j.Serving, start)
+}
+
+// runMinorityPartition isolates one or two controllers, which clients still reach. An edge router joins them,
+// or the partition outlasts both limits if they are short.
+func (j *injector) runMinorityPartition() {
+	controllers, minorityCount := j.shuffleControllers(), 1+j.random.IntN(2)
+	minority, duration := slices.Clone(controllers[:minorityCount]), 2*time.Second
+	event := outage{Partial: true, Survivors: listNames(minority)}
+	if j.random.IntN(3) == 0 && j.Limit < time.Minute {
+		duration = 2 * j.Limit
+	} else if j.random.IntN(2) == 0 {
+		minority = append(minority, chooseOne(j.random, j.selectRouters("edge")...))
+	}
+	j.logEvent("partition %v", listNames(minority))
+	j.partitionNodes(minority, controllers[minorityCount:])
+	start := j.readClock()
+	j.sleepBetween(duration, duration+4*time.Second)
+	event.interval = j.measureSince(start)
+	appendEvent(&j.recorder, &j.Outages, event)
+	j.recordInterval(&j.Serving, start)
+	j.healPartition()
+}
+
+// runPartitionChurn changes the partition faster than elections end. Some controllers may reach both sides.
+func (j *injector) runPartitionChurn() {
+	for range 10 {
+		controllers := j.shuffleControllers()
+		first := controllers[:1+j.random.IntN(2)]
+		second := controllers[len(first)+j.random.IntN(3):]
+		j.logEvent("partition %v from %v", listNames(first), listNames(second))
+		j.partitionNodes(first, second)
+		j.sleepBetween(100*time.Millisecond, 2*time.Second)
+		j.healPartition()
+	}
 }
 
 // loseMajority leaves one or two controllers, and returns them and the start of the outage.
@@ -248,11 +286,7 @@ func (j *injector) runForcedRecovery() {
 		controllers, lostCount = j.shuffleControllers(), 3+j.random.IntN(2)
 	}
 	lost, survivors := controllers[:lostCount], controllers[lostCount:]
-	var names []string
-	for _, survivor := range survivors {
-		names = append(names, survivor.Name)
-	}
-	arguments := []string{"-o", "json", "cluster", "recover", "--data-dir", chooseOne(j.random, survivors...).DataDirectory, "--survivors", strings.Join(names, ","), "--confirm"}
+	arguments := []string{"-o", "json", "cluster", "recover", "--data-dir", chooseOne(j.random, survivors...).DataDirectory, "--survivors", strings.Join(listNames(survivors), ","), "--confirm"}
 	_, err := runHoldfast("", arguments...)
 	j.expect(checkRecovery, err != nil, "recovery is refused while a leader is reachable")
 

@@ -115,11 +115,14 @@ func (j *injector) copyDisks(nodes ...*node) {
 }
 
 func (j *injector) recordOutage(start time.Duration, survivors []*node) {
-	event := outage{interval: j.measureSince(start)}
-	for _, survivor := range survivors {
-		event.Survivors = append(event.Survivors, survivor.Name)
+	appendEvent(&j.recorder, &j.Outages, outage{interval: j.measureSince(start), Survivors: listNames(survivors)})
+}
+
+func listNames(nodes []*node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
 	}
-	appendEvent(&j.recorder, &j.Outages, event)
+	return names
 }
 
 func (j *injector) recordInterval(intervals *[]interval, start time.Duration) {

@@ -120,6 +120,12 @@ type outage struct {
 	interval
 	// Survivors held a fresh lease at Start.
 	Survivors []string
+	// Partial means that a partition kept only Survivors from quorum.
+	Partial bool
+}
+
+func (o outage) affectsCall(c call) bool {
+	return !o.Partial || slices.Contains(o.Survivors, c.Controller)
 }
 
 // recovery is a forced recovery or a restore.

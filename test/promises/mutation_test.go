@@ -53,7 +53,7 @@ func newValidHistory() *history {
 		Revocations: []revocation{{call: newCall(5, "revoked-0", codeOK, 0)}},
 		Ownerships:  []ownership{{"circuit", "c2", 1}, {"circuit", "c1", 2}},
 		Faults:      []fault{{newInterval(10, 40), "c2", faultKill, roleController}, {newInterval(50, 56), "transit-1", faultKill, roleRouter}},
-		Outages:     []outage{{newInterval(10, 40), []string{"c1"}}},
+		Outages:     []outage{{interval: newInterval(10, 40), Survivors: []string{"c1"}}},
 		Recoveries:  []recovery{{newInterval(70, 72), 10, 1, true}},
 		Serving:     []interval{newInterval(10, 15)},
 		Repairs:     []interval{newInterval(50, 55)},
@@ -75,6 +75,7 @@ var mutations = []struct {
 	{checkDurability, "region-durable write is discarded", func(h *history) { h.Writes[3].Attempts[0].RegionDurable = true }},
 	{checkDurability, "old epoch acknowledges", func(h *history) { h.Writes[3].Attempts[0].interval = newInterval(73, 74) }},
 	{"P1 refusal", "write succeeds without quorum", func(h *history) { h.Writes[2].Attempts[0].Code = codeOK }},
+	{"P1 refusal", "write succeeds in a partitioned minority", func(h *history) { h.Outages[0].Partial, h.Writes[2].Attempts[0].Code = true, codeOK }},
 	{"P1 refusal", "new write has an unknown outcome", func(h *history) { h.Writes[2].Attempts[0].Code = codeOutcomeUnknown }},
 	{"P1 refusal", "refusal is late", func(h *history) { h.Writes[2].Attempts[0].End += time.Second }},
 	{"P1 refusal", "scheduling delay explains only part of a late refusal", func(h *history) {

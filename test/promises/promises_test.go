@@ -19,6 +19,8 @@ var (
 	seedCount       = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at once")
 	randomDuration  = flag.Duration("duration", 0, "time spent on random episodes, besides the required ones")
 	leaseLimit      = flag.Duration("limit", 0, "session_ttl and max_isolation; by default 10s for odd seeds and 10m for even ones")
+	writerCount     = flag.Int("writers", 2, "concurrent writers for each controller")
+	withPartitions  = flag.Bool("partitions", false, "relay the controllers' connections, and make half of the random episodes partitions")
 	outputDirectory = flag.String("output", "", "absolute directory that keeps each seed's logs, data and history.json")
 )
 
@@ -68,6 +70,9 @@ func runSeed(t *testing.T, seed uint64) {
 		limit = []time.Duration{10 * time.Minute, 10 * time.Second}[seed%2]
 	}
 	c := startCluster(t, directory, limit)
+	if *withPartitions {
+		c.startRelays()
+	}
 	c.requireNoError(waitUntil(convergenceTimeout, c.checkHealth))
 	defer c.workers.Wait()
 	defer c.stopWorkload()
@@ -98,7 +103,11 @@ func (j *injector) runEpisodes() bool {
 		}
 	}
 	for end := j.readClock() + *randomDuration; j.readClock() < end; {
-		if !runEpisode(chooseOne(j.random, randomEpisodes...)) {
+		candidates := randomEpisodes
+		if *withPartitions && j.random.IntN(2) == 0 {
+			candidates = partitionEpisodes
+		}
+		if !runEpisode(chooseOne(j.random, candidates...)) {
 			return false
 		}
 	}

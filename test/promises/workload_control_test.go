@@ -37,8 +37,8 @@ func (c *cluster) runPeriodically(period time.Duration, step func()) {
 func (c *cluster) startControlWorkload(seed uint64) {
 	devices := c.openEndpoints(c.enroll("api-device", "device"))
 	for index, controller := range c.admin {
-		for writerIndex := range 2 {
-			random := rand.New(rand.NewPCG(seed, uint64(100+2*index+writerIndex)))
+		for writerIndex := range *writerCount {
+			random := rand.New(rand.NewPCG(seed, uint64(100+*writerCount*index+writerIndex)))
 			c.runPeriodically(100*time.Millisecond, func() { c.performWrite(controller, random) })
 		}
 		// These readers send no min_index, because one controller's index must not fall by itself.
