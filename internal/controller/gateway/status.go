@@ -11,6 +11,9 @@ import (
 
 const (
 	statusInterval = 500 * time.Millisecond
+	// statusSlotCount spreads the routers over the interval. Sent at once,
+	// thousands of messages would queue in the network ahead of replies.
+	statusSlotCount = 50
 	// maxSilentTickCount closes a connection after 5 s without a frame. It
 	// counts ticks, not time, so that a controller that was paused keeps its connections.
 	maxSilentTickCount = 10
@@ -20,8 +23,6 @@ const (
 
 // runStatusLoop bypasses the scheduler, so no backlog of requests delays a Status.
 func (g *Gateway) runStatusLoop() {
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
 	var previousTick clock.Instant
 	for {
 		now, state := clock.ReadProcessClock(), g.authority.ReadState()
@@ -29,19 +30,31 @@ func (g *Gateway) runStatusLoop() {
 			g.configTrigger.signal()
 		}
 		g.beacon.Store(g.authority.SignBeacon(&state))
-		status := g.buildStatus(&state)
-		for _, conn := range g.listConnections() {
-			conn.send(status)
-			conn.checkLiveness(previousTick)
-			conn.checkAuthentication()
-		}
 		g.dropExpiredIngresses(now)
-		previousTick = now
-		select {
-		case <-ticker.C:
-		case <-g.ctx.Done():
-			return
+		var slots [statusSlotCount][]*connection
+		for _, conn := range g.listConnections() {
+			conn.checkLiveness(previousTick)
+			slot := conn.peer.ID % statusSlotCount
+			slots[slot] = append(slots[slot], conn)
 		}
+		previousTick = now
+		for slot, connections := range slots {
+			g.sendStatus(connections)
+			select {
+			case <-time.After(now.Add(statusInterval * time.Duration(slot+1) / statusSlotCount).Sub(clock.ReadProcessClock())):
+			case <-g.ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (g *Gateway) sendStatus(connections []*connection) {
+	state := g.authority.ReadState()
+	status := g.buildStatus(&state)
+	for _, conn := range connections {
+		conn.send(status)
+		conn.checkAuthentication()
 	}
 }
 
@@ -58,6 +71,9 @@ func (g *Gateway) buildStatus(state *auth.State) *wirev1.ControllerMessage {
 		ClusterEpoch:    g.witness.ClusterEpoch(),
 		TopologyVersion: g.network.Version(),
 		Region:          state.Snapshot.Controller(g.id).GetRegion(),
+	}
+	if status.Beacon != nil {
+		status.BeaconAgeMs = max(0, state.Status.ClusterTime.UnixMilli()-status.Beacon.TimeMs)
 	}
 	if state.Status.AgeKnown {
 		status.AgeMs = state.Status.Age.Milliseconds()

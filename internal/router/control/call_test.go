@@ -141,3 +141,14 @@ func TestHeartbeatCorrectsASlowFirstSample(t *testing.T) {
 		}
 	}
 }
+
+func TestClusterTimeIncludesTheBeaconAge(t *testing.T) {
+	pool, start := newTestPool(t, []fakeController{{region: "east"}}), time.Now()
+	status := &wirev1.Status{Beacon: &wirev1.Beacon{TimeMs: 1000}, BeaconAgeMs: 400}
+	if err := pool.handleStatus(pool.sessions[0], status, 0); err != nil {
+		t.Fatal(err)
+	}
+	if timeMs := pool.ClusterTime().UnixMilli(); timeMs < 1400 || timeMs > 1401+time.Since(start).Milliseconds() {
+		t.Errorf("cluster time = %d ms, expected 1400", timeMs)
+	}
+}

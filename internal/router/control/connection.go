@@ -197,6 +197,7 @@ func (p *Pool) handleStatus(source *session, status *wirev1.Status, helloAt cloc
 	source.status = status
 	if status.Beacon != nil && (source.isFresh() || !p.beaconIsFresh || now.Sub(p.beaconReceivedAt) > suspectTimeout) {
 		p.beacon, p.beaconReceivedAt, p.beaconIsFresh = status.Beacon, now, source.isFresh()
+		p.receivedTimeMs = status.Beacon.TimeMs + status.BeaconAgeMs
 	}
 	return nil
 }

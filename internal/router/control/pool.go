@@ -64,6 +64,8 @@ type Pool struct {
 	// beaconReceivedAt is on options.Clock, which counts suspend.
 	beaconReceivedAt clock.Instant
 	beaconIsFresh    bool
+	// receivedTimeMs is cluster time as of beaconReceivedAt.
+	receivedTimeMs int64
 }
 
 // NewPool returns a Pool that connects once Start is called, until ctx ends.
@@ -228,10 +230,10 @@ func (p *Pool) Beacon() *wirev1.Beacon {
 // the zero time if there has been none.
 func (p *Pool) ClusterTime() time.Time {
 	p.mutex.Lock()
-	beacon, receivedAt := p.beacon, p.beaconReceivedAt
+	beacon, receivedAt, timeMs := p.beacon, p.beaconReceivedAt, p.receivedTimeMs
 	p.mutex.Unlock()
 	if beacon == nil {
 		return time.Time{}
 	}
-	return time.UnixMilli(beacon.TimeMs).Add(p.options.Clock.Now().Sub(receivedAt))
+	return time.UnixMilli(timeMs).Add(p.options.Clock.Now().Sub(receivedAt))
 }

@@ -756,8 +756,10 @@ type Status struct {
 	// Changes whenever a link or a router comes up.
 	TopologyVersion uint64 `protobuf:"varint,10,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
 	Region          string `protobuf:"bytes,11,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Cluster time that had passed since the beacon when this message was built.
+	BeaconAgeMs   int64 `protobuf:"varint,12,opt,name=beacon_age_ms,json=beaconAgeMs,proto3" json:"beacon_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -865,6 +867,13 @@ func (x *Status) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Status) GetBeaconAgeMs() int64 {
+	if x != nil {
+		return x.BeaconAgeMs
+	}
+	return 0
 }
 
 // RouterConfig is sent after Hello and whenever its content changes. A router
@@ -3294,7 +3303,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x04 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\vdiskCounter\"S\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
-	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\"\xa1\x03\n" +
+	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\"\xc5\x03\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -3307,7 +3316,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rcluster_epoch\x18\t \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12)\n" +
 	"\x10topology_version\x18\n" +
 	" \x01(\x04R\x0ftopologyVersion\x12\x16\n" +
-	"\x06region\x18\v \x01(\tR\x06region\"\xf6\x02\n" +
+	"\x06region\x18\v \x01(\tR\x06region\x12\"\n" +
+	"\rbeacon_age_ms\x18\f \x01(\x03R\vbeaconAgeMs\"\xf6\x02\n" +
 	"\fRouterConfig\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

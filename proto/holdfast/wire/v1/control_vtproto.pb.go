@@ -384,6 +384,7 @@ func (m *Status) CloneVT() *Status {
 	r.ClusterEpoch = m.ClusterEpoch.CloneVT()
 	r.TopologyVersion = m.TopologyVersion
 	r.Region = m.Region
+	r.BeaconAgeMs = m.BeaconAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2173,6 +2174,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.Region != that.Region {
+		return false
+	}
+	if this.BeaconAgeMs != that.BeaconAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4302,6 +4306,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BeaconAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeaconAgeMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Region) > 0 {
 		i -= len(m.Region)
@@ -7100,6 +7109,9 @@ func (m *Status) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BeaconAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeaconAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9878,6 +9890,25 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Region = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeaconAgeMs", wireType)
+			}
+			m.BeaconAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeaconAgeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
