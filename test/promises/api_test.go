@@ -37,7 +37,9 @@ func (c *cluster) openEndpoints(identityFile string) []endpoint {
 	roots.AppendCertsFromPEM(authority)
 	client := &http.Client{Transport: &http.Transport{
 		ForceAttemptHTTP2: true,
-		TLSClientConfig:   &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots},
+		// Each request to a paused controller starts another handshake, which would exhaust the file descriptors.
+		MaxConnsPerHost: 256,
+		TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots},
 	}}
 	c.t.Cleanup(client.CloseIdleConnections)
 	var endpoints []endpoint
