@@ -19,6 +19,8 @@ const (
 	// or maxResumeDelay, whichever is less, or as soon as it has output.
 	minIdleTime    = 2 * time.Second
 	maxResumeDelay = 40 * time.Second
+	// The first eighth of that time is left to the active streams and the failed router's restart.
+	resumeGraceDivisor = 8
 	// maxAttachments bounds the circuits of one stream.
 	maxAttachments = 3
 	// stalledProbeCount is the number of unanswered probes at which a client
@@ -138,7 +140,9 @@ func (c *Conn) scheduleResumption() clock.Instant {
 		return now
 	}
 	random := wire.HashCircuit(c.id.Sequence, c.id.Session+uint64(c.generation))
-	return now.Add(time.Duration(random % uint64(min(idleTime, maxResumeDelay))))
+	latest := min(idleTime, maxResumeDelay)
+	earliest := latest / resumeGraceDivisor
+	return now.Add(earliest + time.Duration(random%uint64(latest-earliest)))
 }
 
 // addAttachment makes circuit the newest one.

@@ -26,7 +26,7 @@ const (
 	delegateRetryDelay = 200 * time.Millisecond
 	// maxTakeoverDelay spreads the delegations of the routers that lost one
 	// controller, so that they do not queue ahead of dials at its successor.
-	maxTakeoverDelay = 1500 * time.Millisecond
+	maxTakeoverDelay = time.Second
 )
 
 // ControllerState is the router's view of a responsive controller.
