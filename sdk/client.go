@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -30,7 +31,9 @@ import (
 type Client struct {
 	options      options
 	identityFile string
-	credentials  atomic.Pointer[pki.Credentials]
+	// enrolledIndex is a log index at which the identity had its key, or 0.
+	enrolledIndex uint64
+	credentials   atomic.Pointer[pki.Credentials]
 	// lifetime ends with Close, and bounds all background work.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -65,9 +68,9 @@ func Open(ctx context.Context, identityFile string, optionList ...Option) (*Clie
 	if credentials.Role != pki.RoleIdentity {
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, identityFile, credentials.Role, pki.RoleIdentity)
 	}
-	client := New(credentials, optionList...)
-	client.identityFile = identityFile
-	return client, nil
+	opened := New(credentials, optionList...)
+	opened.identityFile, opened.enrolledIndex = identityFile, client.LoadIndex(identityFile, credentials.ClusterID)
+	return opened, nil
 }
 
 // New is Open for the tools of this module that hold credentials in memory.

@@ -220,7 +220,7 @@ func (c *connection) request(ctx context.Context, message *wirev1.DeviceMessage,
 			if !ok {
 				return nil, c.newLostError()
 			}
-			return answer, apierror.FromProto(answer.GetError())
+			return answer, c.client.convertStaleDenial(apierror.FromProto(answer.GetError()))
 		case <-abandon:
 			return nil, c.newLostError()
 		case <-ctx.Done():

@@ -45,6 +45,16 @@ var (
 	ErrUnavailable error = apierror.Unavailable
 )
 
+// convertStaleDenial makes err transient if its controller had not yet applied the
+// enrollment. A router cannot tell, because it learns each controller's index late.
+func (c *Client) convertStaleDenial(err error) error {
+	denial, ok := errors.AsType[*apierror.Error](err)
+	if !ok || denial.Code != apierror.Unauthenticated || denial.Index == 0 || denial.Index >= c.enrolledIndex {
+		return err
+	}
+	return apierror.New(apierror.Unavailable, "a controller at index=%d, behind the identity file's index=%d, answered %v", denial.Index, c.enrolledIndex, err)
+}
+
 // isTransient reports whether repeating the operation can succeed.
 func isTransient(err error) bool {
 	switch apierror.CodeOf(err) {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +23,13 @@ import (
 // startScriptedRouter returns a client of a router that grants the ID token
 // "staff" and passes other logins, lookups and opens to answer. A nil answer disconnects.
 func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev1.EdgeMessage, options ...sdk.Option) *sdk.Client {
+	client := sdk.New(listenScripted(t, answer), options...)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// listenScripted starts that router, and returns the credentials of a device that uses it.
+func listenScripted(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev1.EdgeMessage) *pki.Credentials {
 	now := time.Now()
 	root, err := pki.NewRoot(now)
 	requireNoError(t, err)
@@ -55,9 +65,7 @@ func startScriptedRouter(t *testing.T, answer func(*wirev1.DeviceMessage) *wirev
 		}
 	})
 	device.Routers = []pki.RouterAddress{{Name: "edge", Address: listener.Addr().String()}}
-	client := sdk.New(device, options...)
-	t.Cleanup(func() { _ = client.Close() })
-	return client
+	return device
 }
 
 var asStaff = sdk.WithIDTokenSource(func(context.Context) (string, error) { return "staff", nil })
@@ -112,6 +120,35 @@ func TestLeaseExpiredIsRetriedBriefly(t *testing.T) {
 	dials.Wait()
 	if count, limit := requestCount.Load(), 2+int64(2*time.Since(start).Seconds()); count < 2 || count > limit {
 		t.Errorf("login_count=%d, expected 2 to %d", count, limit)
+	}
+}
+
+func TestDenialFromBeforeTheEnrollmentIsRetried(t *testing.T) {
+	const enrolledIndex = 20
+	for name, options := range map[string][]sdk.Option{"login": nil, "dial": {asStaff}} {
+		t.Run(name, func(t *testing.T) {
+			// The controller applies one entry for each request, and denies them all.
+			var index atomic.Uint64
+			index.Store(enrolledIndex - 6)
+			device := listenScripted(t, func(request *wirev1.DeviceMessage) *wirev1.EdgeMessage {
+				denial := apierror.ToProto(apierror.New(apierror.Unauthenticated, "unknown key").WithIndex(index.Add(1)))
+				if open := request.GetOpen(); open != nil {
+					return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Close{Close: &wirev1.CloseChannel{Channel: open.Channel, Error: denial}}}
+				}
+				return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: denial}}
+			})
+			identityFile := filepath.Join(t.TempDir(), "device.pem")
+			requireNoError(t, device.Save(identityFile))
+			requireNoError(t, os.WriteFile(identityFile+".state", fmt.Appendf(nil, `{"version":1,"cluster_id":%q,"index":%d}`, device.ClusterID, enrolledIndex), 0o600))
+			client, err := sdk.Open(t.Context(), identityFile, options...)
+			requireNoError(t, err)
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			if _, err := client.Dial(ctx, "echo"); !errors.Is(err, sdk.ErrUnauthenticated) || ctx.Err() != nil || index.Load() < enrolledIndex {
+				t.Errorf("error=%v at index=%d, expected ErrUnauthenticated from index=%d on", err, index.Load(), enrolledIndex)
+			}
+		})
 	}
 }
 

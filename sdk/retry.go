@@ -67,7 +67,7 @@ func (b *backoff) isFinal(cause error) bool {
 // waitToRetry returns nil when the operation that failed with cause should be
 // repeated, and otherwise the error to report.
 func (c *Client) waitToRetry(ctx context.Context, state *backoff, cause error) error {
-	if state.isFinal(cause) {
+	if cause = c.convertStaleDenial(cause); state.isFinal(cause) {
 		return cause
 	}
 	err := ctx.Err()

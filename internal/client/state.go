@@ -51,6 +51,13 @@ func loadState(identityFile, clusterID string) (*state, error) {
 	return s, err
 }
 
+// LoadIndex returns the highest log index that the users of identityFile have
+// seen, starting with that of its enrollment. It is 0 without a readable state file.
+func LoadIndex(identityFile, clusterID string) uint64 {
+	loaded, _ := loadState(identityFile, clusterID)
+	return loaded.readIndex()
+}
+
 // readFile returns an empty record if the file is absent or is for another cluster.
 func (s *state) readFile() (stateRecord, error) {
 	empty := stateRecord{Version: stateVersion, ClusterID: s.record.ClusterID}
