@@ -44,8 +44,46 @@ In the third row, seeds 21, 22, 26 and 28 aborted: the launching shell exited, a
 
 Not violations: a stream whose host has restarted waits about 15 s for its reset. `DialEarly` reports `ErrOutcomeUnknown` for most dials that time out.
 
-**Not covered:** partitions, lost unsynced writes, clock steps, adding or removing members, `unblock`, `close_on_session_expiry`, revocation at
-the egress only, F1 at scale, and which commands a router obeys.
+## Second check
+
+A second model, which had written none of the product, compared the promises with the tests. These had no check from outside:
+
+| Promise | New check | Measured | Planted defect that fails it |
+|---|---|---|---|
+| Revocation within 10 s behind a stale owner | The owner is partitioned, and only one informed controller survives | 5.3 to 5.5 s | `maxIndexLag` of 500 s |
+| Revocation within 5 minutes at the egress | The same, with `-long`; only the egress reaches the majority | 58 s, in one run. The egress asks every 2 minutes. | not tried |
+| Service, bind, dial and router policy changes revoke within 2 s | Five changes, after dials have filled the caches | 20 to 23 ms, which is one polling period | A cache version that ignores policies |
+| `close_on_session_expiry` | A flagged and a plain stream, with 10 s sessions and no controller | 2.8 and 8.9 s; the plain one survives | Sessions never expire |
+| A host writes first on idle streams after a transit failure | 300 streams; a kill, then a pause with no controller | 0.15 to 1.3 s | Deferred repairs never start |
+| P1 to P4 in partitions, and under bursts of writes | `-partitions` and `-writers 48` | below | not tried |
+
+Without those two flags, each seed keeps its fault schedule and workload. Steal is from `/proc/stat`, over the whole run.
+
+| Seeds | Code | Flags | Faults | Writes | Reads | Dials | Streams | Recoveries | Steal | Failed seeds |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 201 to 206 | 3a21b2c | `-partitions` | 412 | 53,076 | 141,130 | 47,774 | 950 | 8 | 7.48% | none |
+| 211 to 214 | f90c137 | both | 206 | 784,913 | 94,598 | 31,898 | 604 | 5 | 3.40% | 212, `NO_QUORUM` |
+| 301 to 308 | ac0d301 | | 1,023 | 67,570 | 226,984 | 84,194 | 1,541 | 25 | 1.65% | none |
+| 311 to 318 | ac0d301 | | 1,077 | 63,330 | 223,857 | 85,524 | 1,481 | 21 | 1.14% | none |
+| 321 to 328 | 9253b10 | | 1,082 | 65,923 | 232,274 | 84,311 | 1,504 | 33 | 0.67% | none |
+
+**A device that had just enrolled was refused for good.** In a diagnostic run of seed 212 with `-writers 48`, the first login got `UNAUTHENTICATED`, and
+the next, 100 ms later, succeeded. One follower had then applied index 117 and the others 344 to 370. A router retries a denial only at a
+controller that has reported a higher index, and a report can be 500 ms old. Since 9253b10 the SDK retries a refusal from below the
+index in the identity's state file. Waiting for new reports in the router would also cover new policies, but would delay every denial by up to 500 ms.
+So a dial can still be denied just after the write that permits it, and the guarantees now say so.
+
+**A healthy cluster answered `NO_QUORUM`, and the cause is not known.** In the second row, a revocation in seed 212 was refused at 7.6 s. It did not apply,
+so the other violations of that seed follow from it. The leader answered nothing for 563 ms, not even local reads, which use neither the disk nor Raft.
+Controllers of two clusters had such stalls from 5.5 to 9 s, with the machine 70% busy. I suspected huge pages: on this VM the slowest fault in 34 MiB of new memory takes
+8.6 ms instead of 0.7 ms (medians of 60). But with three clusters each, run side by side, 10 local reads exceeded 200 ms with huge pages and 8 without, and none reached 400 ms.
+
+Two errors were the harness's own. Its relay first read `/proc/net/tcp` for each connection, and on starved cores a cluster then had no quorum for 60 s.
+Beside two spinning processes that version failed and the one with `sock_diag` passed. And the first run of seeds 211 to 214 was void: handshakes to paused controllers
+used up 20,000 file descriptors, so connections to one controller are now limited to 256.
+
+**Not covered:** cut links between routers, one-way partitions, lost unsynced writes, clock steps, adding or removing members, `unblock`, F1 at scale,
+and which commands a router obeys. `test/e2e`, the scenarios and the simulations have tests for most of those.
 
 ## Tests that changed after a failure
 
@@ -71,3 +109,15 @@ The verdicts are model-labelled, by a model that had not written the changes.
 The new bound then failed `make test` on two cores: beside `test/e2e`, the run excluded 47 of 85 s, and no other check failed. The bound stayed.
 `make test` now runs this package alone, where three runs excluded 23 to 28%. Plain `go test` of both packages at once excluded 35%.
 The model that reviewed be22949 wrote the bound and this change.
+
+The second model reviewed those two changes, and one more:
+
+| Change | Verdict |
+|---|---|
+| e7ccd48: the bound on excluded time | Stricter: it adds a check and changes no other. It bounds the sum over a run, so one deadline can still stretch. Seeds 301 to 308 excluded at most 0.11 s each. |
+| f45f4b8: `make test` runs this package alone | As strict in assertions, limits, seed and workload, and less excluded time leaves deadlines closer to real time. It does remove incidental load in response to a failure, but that failure voided the run and showed no violation. |
+| 75fe9b3: the ownership simulation delays background frames at random | No assertion or limit changed. The model is harsher than a link, since later frames overtake a delayed one. It omits the 5 ms delay of an acknowledgment and the 500 ms delay of a release. 5,000 seeds pass with no delay, the random one and the maximum. |
+
+For 75fe9b3, five planted defects were each caught with and without the delay. The two rarest failed 23 and 88 of 25,000 seeds without it, and 20 and 75 with it,
+which is equal within noise. But the new draws change every seed's run: those two now first fail at seeds 1,054 and 409 instead of 172 and 187, so the default 300 seeds miss them.
+They are a backup path that is never watched, and an egress that never asks on a circuit's own path.
