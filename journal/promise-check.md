@@ -67,6 +67,7 @@ Without those two flags, each seed keeps its fault schedule and workload. Steal 
 | 311 to 318 | ac0d301 | | 1,077 | 63,330 | 223,857 | 85,524 | 1,481 | 21 | 1.14% | none |
 | 321 to 328 | 9253b10 | | 1,082 | 65,923 | 232,274 | 84,311 | 1,504 | 33 | 0.67% | none |
 | 331 to 338 | 9253b10 | | 990 | 68,360 | 235,542 | 86,196 | 1,555 | 26 | 1.13% | none |
+| 211 to 214 | 9253b10 | both | 206 | 754,129 | 90,853 | 30,330 | 586 | 5 | 0.26% | none |
 
 **A device that had just enrolled was refused for good.** In a diagnostic run of seed 212 with `-writers 48`, the first login got `UNAUTHENTICATED`, and
 the next, 100 ms later, succeeded. One follower had then applied index 117 and the others 344 to 370. A router retries a denial only at a
