@@ -24,7 +24,7 @@ cost is that a host that speaks first on a long-idle stream can wait that long a
 
 ## Runs
 
-One run each, seed 1, on 8-core virtual machines. The changes went in together, so no figure here isolates one;
+Runs 1 to 4 used seed 1, on 8-core virtual machines. The changes went in together, so no figure here isolates one;
 `repair-pacing.md` isolates some at small scale.
 
 | Run | Machines | Code | Warm p99 / p99.9 after the fire | Failed connects |
@@ -33,6 +33,35 @@ One run each, seed 1, on 8-core virtual machines. The changes went in together, 
 | 2 | 70 | probe and link damping, takeovers spread | collapse from 60 s | nearly all after 70 s |
 | 3 | 70 | all of the table | 1,448 / 2,691 ms | 0 of 2,995,996 |
 | 4 | 70 | one reroute request for each crashed egress; load-aware choice of controller | 1,975 / 3,217 ms | 0 |
+
+From run 5 on, each transit router had a machine of its own (130 machines, 632 cores). Latencies are p99 / p99.9 in ms, and no connect failed.
+
+| Run | Seed | Code | Warm after the fire | Cold after the fire | Warm, one survivor | Slowest takeover | T5 | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 5 | 1 | ab5eeae | its record was lost | | | | | |
+| 6 | 1 | ee655be: [shared packets](shared-packets.md); `region-fire-recover.yaml` | 249 / 402 | 389 / 613 | | | 1,334 | Void: one slow machine missed the start, with 3% of the devices. P5 failed on one link. |
+| 7 | 3 | 0753de6: [a repair window](repair-pacing.md#a-window-for-idle-circuits), [measured controllers](controller-choice.md), a faster dial | 226 / 440 | 369 / 725 | 472 / 821 | 5.9 s | 1,125 | pass |
+| 8 | 8 | the same | 209 / 350 | 306 / 522 | 238 / 441 | 3.7 s | 809 | pass |
+| 9 | 3 | ac0d301: statuses spread | 257 / 460 | 470 / 784 | 162 / 193 | 3.9 s | 1,666 | pass |
+| 10 | 8 | the same | 152 / 259 | 227 / 384 | 163 / 205 | 3.7 s | 837 | pass |
+| 11 | 3 | fb1ca4a: idle streams wait first, takeovers within 1 s | 184 / 381 | 286 / 607 | 168 / 206 | 3.6 s | 872 | pass |
+
+Runs 7 to 11 used the same machines. A first start of run 7 was abandoned during set-up, because one machine was unreachable.
+
+**Spreading the statuses** (7 to 9, 8 to 10). A controller sent its status to all 4,000 routers at once, twice a second. On a network that carries
+about 45,000 packets a second, that is a 90 ms queue ahead of dial replies. I had put the resulting tail down to noisy machines. In 50 slots it
+disappeared: p99 before the fire fell from 120 and 118 ms to 95 and 93, and the lone survivor's retransmissions in 40 s from 38,223 to 270. Seed 3's
+T1 got worse all the same, because its two seconds after the hosting kill were slower. A status that is sent late carries an old beacon, so it now
+gives the beacon's age: routers are witnesses of cluster time. The dial benchmark gained too, which I had not expected: 495,210, 512,331 and 538,391/s before,
+and 596,285, 627,138 and 577,116/s after, alternating on one machine. Letting a status wait for a reply would save about a tenth of the packets, but
+blurs that age, and was not built.
+
+**Idle streams wait first** (9 to 11, one run each). Long-idle streams resumed at 10,000 a second from the instant of the crash, on top of the active
+ones. They now leave the first eighth of their window free. East's warm p50 in the second second after the kill fell from 212 to 111 ms.
+The first second is still the worst of the run. The shorter takeover spread in the same commit gained 0.3 s at the second takeover and nothing
+at the first, where warm p99 rose to 372 ms for one second.
+
+Not tried: batching an ingress's resumptions into one request, a smaller share of the dials for the nearest survivor, and a real network.
 
 ## Wrong guesses
 

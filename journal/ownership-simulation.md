@@ -59,3 +59,8 @@ Each row removes one mechanism and gives the first failing seed among 3,000, on 
 Three survived 3,000 seeds at first: the step back in time, the egress incarnation and the digest. Ordered links rarely deliver an opening frame that late, and
 no fault made a controller forget a record without restarting. Late copies of opening frames and a record-loss fault were added for them.
 Some mutations need more than the 300 default seeds, so run `HOLDFAST_SEEDS=10000` after a change to these tables.
+
+## The default seed count
+
+Delaying background frames changed every seed's random draws. A review then found that the first 300 seeds no longer caught two planted
+defects, which first fail at seeds 409 and 1,054. The default is now 1,100. With the repair window (360dcc0), 100,000 seeds passed again.

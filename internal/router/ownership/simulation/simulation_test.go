@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	defaultSeedCount = 300
+	defaultSeedCount = 1100
 	maxFailureCount  = 20
 )
 
