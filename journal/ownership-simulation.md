@@ -58,7 +58,7 @@ Each row removes one mechanism and gives the first failing seed among 3,000, on 
 
 Three survived 3,000 seeds at first: the step back in time, the egress incarnation and the digest. Ordered links rarely deliver an opening frame that late, and
 no fault made a controller forget a record without restarting. Late copies of opening frames and a record-loss fault were added for them.
-Some mutations need more than the 300 default seeds, so run `HOLDFAST_SEEDS=10000` after a change to these tables.
+Some mutations need more than the default seeds, so run `HOLDFAST_SEEDS=10000` after a change to these tables.
 
 ## The default seed count
 
