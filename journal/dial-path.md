@@ -137,6 +137,9 @@ The tail is the weak point: p99 was 26, 29, 32 and 119 ms in four runs of 10 s. 
 confirm it. Keeping circuit records outside the Go heap would not shorten marking, since they hold no pointers. The next step would be a profile of
 what the collector scans, with the identities' attribute sets as my guess.
 
+Much of that tail was the burst of 10,000 status messages instead. With them [spread out](congestion-collapse.md), p99 in alternating runs of 10 s
+fell from 66, 39 and 27 ms to 8, 16 and 11 ms. No run of 40 s was repeated.
+
 ## Dials behind repairs
 
 One ordered queue per router first held dials, reroutes, takeovers and releases. In the full-scale scenario a transit router's death sent half
