@@ -44,3 +44,11 @@ to it. A false alarm under CPU starvation then costs a path switch, and no hands
 - An owner whose view lagged handed out a new backup through the router that had just died. The ingress found it
   broken but waited 10 s to ask again, because the owner's topology version changes only when a link comes up
   (1% of seeds). New backups are now probed at once, and a broken one is replaced after 500 ms.
+
+## A current path needs renewal too
+
+Seed 62026 of a sweep of 100,000 failed: a transit router crashed, no notice came for an idle circuit's current path, and the stream's own probe
+found the failure after 2.03 s, against a limit of 2 s. No data was lost. The registration had probably been lost during earlier faults. Only backup paths
+were renewed, on the wrong assumption that digests renew current ones; a digest takes only one path to each egress.
+All of a ticket's paths are now renewed. That changes the seeds' draws, so a unit test is the regression test. 100,000 seeds then passed.
+It adds about half again to the background renewals, which was not measured at full scale.

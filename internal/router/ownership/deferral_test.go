@@ -58,3 +58,11 @@ func TestIdleCircuitsSwitchOneWindowAtATime(t *testing.T) {
 	f.advanceTimeBy(windowTimeout)
 	expectSwitched("the window's timeout", 2*windowSize+2)
 }
+
+func TestIdleCircuitRenewsTheRegistrationOfItsPath(t *testing.T) {
+	f := newIngressFixture()
+	f.advanceTimeBy(watchLifetime + checkInterval + 2*watchDelay)
+	if _, registered := f.probes[primaryPath]; !registered {
+		t.Errorf("path %v was not registered again", primaryPath)
+	}
+}

@@ -132,11 +132,11 @@ func (t *Ingress) watchBackups(now clock.Instant) {
 	}
 }
 
-// renewWatches registers the circuit's backup paths again, because a transit
+// renewWatches registers the circuit's paths again, because a transit
 // router forgets a registration with its one notice, which can be lost.
 func (t *Ingress) renewWatches(now clock.Instant, circuit *ingressCircuit) {
 	for _, path := range circuit.ticket.paths {
-		if path != circuit.path && path.watched && now.Sub(path.probedAt) >= watchLifetime {
+		if path.watched && now.Sub(path.probedAt) >= watchLifetime {
 			path.watched = false
 			t.queueWatch(now, path)
 		}

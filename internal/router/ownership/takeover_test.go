@@ -46,7 +46,7 @@ func newIngressFixture() *ingressFixture {
 func (f *ingressFixture) WakeAt(clock.Instant) {}
 
 func (f *ingressFixture) SendFrame(path route.Path, frame Frame) bool {
-	if frame.Kind == KindProbe {
+	if frame.Kind == KindProbe || frame.Kind == KindWatch {
 		f.probes[path] = frame.Sequence
 	}
 	return true
