@@ -3,6 +3,7 @@
 | Tag | Commit | Note |
 |---|---|---|
 | v0.1.0 | dca548b0044d30da00059a5143874fc970e4d3fd | The baseline for later measurements. |
+| v0.2.0 | b580d8f08ffbbb16bf528af490229ad44fb2b598 | |
 
 ## fb1ca4a against v0.1.0
 
