@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"net"
+	"net/netip"
+	"sync"
+)
+
+const (
+	// maxPendingHandshakes bounds the memory that unauthenticated peers can hold.
+	maxPendingHandshakes = 4096
+	// The last reservedHandshakes are for sources with fewer than
+	// sourceHandshakeShare pending, so that one source cannot exclude the others.
+	reservedHandshakes   = 1024
+	sourceHandshakeShare = 4
+)
+
+// handshakeLimiter counts pending handshakes by source. It is safe for concurrent use.
+type handshakeLimiter struct {
+	mutex        sync.Mutex
+	totalCount   int
+	sourceCounts map[netip.Prefix]int
+}
+
+// parseSource returns the IPv4 address or the IPv6 /64 network of address.
+func parseSource(address net.Addr) netip.Prefix {
+	// All addresses that are not IP addresses count as one source.
+	endpoint, _ := netip.ParseAddrPort(address.String())
+	source := endpoint.Addr().Unmap()
+	prefix, _ := source.Prefix(min(source.BitLen(), 64))
+	return prefix
+}
+
+func (l *handshakeLimiter) tryAcquire(source netip.Prefix) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limit := maxPendingHandshakes
+	if l.sourceCounts[source] >= sourceHandshakeShare {
+		limit -= reservedHandshakes
+	}
+	if l.totalCount >= limit {
+		return false
+	}
+	if l.sourceCounts == nil {
+		l.sourceCounts = map[netip.Prefix]int{}
+	}
+	l.totalCount++
+	l.sourceCounts[source]++
+	return true
+}
+
+func (l *handshakeLimiter) release(source netip.Prefix) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.totalCount--
+	if l.sourceCounts[source]--; l.sourceCounts[source] == 0 {
+		delete(l.sourceCounts, source)
+	}
+}
