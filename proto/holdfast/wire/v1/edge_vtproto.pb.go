@@ -95,15 +95,6 @@ func (m *DeviceMessage_Unbind) CloneVT() isDeviceMessage_Body {
 	return r
 }
 
-func (m *DeviceMessage_Open) CloneVT() isDeviceMessage_Body {
-	if m == nil {
-		return (*DeviceMessage_Open)(nil)
-	}
-	r := new(DeviceMessage_Open)
-	r.Open = m.Open.CloneVT()
-	return r
-}
-
 func (m *DeviceMessage_Close) CloneVT() isDeviceMessage_Body {
 	if m == nil {
 		return (*DeviceMessage_Close)(nil)
@@ -113,12 +104,39 @@ func (m *DeviceMessage_Close) CloneVT() isDeviceMessage_Body {
 	return r
 }
 
-func (m *DeviceMessage_Stalled) CloneVT() isDeviceMessage_Body {
+func (m *DeviceMessage_Present) CloneVT() isDeviceMessage_Body {
 	if m == nil {
-		return (*DeviceMessage_Stalled)(nil)
+		return (*DeviceMessage_Present)(nil)
 	}
-	r := new(DeviceMessage_Stalled)
-	r.Stalled = m.Stalled.CloneVT()
+	r := new(DeviceMessage_Present)
+	r.Present = m.Present.CloneVT()
+	return r
+}
+
+func (m *DeviceMessage_Resolve) CloneVT() isDeviceMessage_Body {
+	if m == nil {
+		return (*DeviceMessage_Resolve)(nil)
+	}
+	r := new(DeviceMessage_Resolve)
+	r.Resolve = m.Resolve.CloneVT()
+	return r
+}
+
+func (m *DeviceMessage_Keys) CloneVT() isDeviceMessage_Body {
+	if m == nil {
+		return (*DeviceMessage_Keys)(nil)
+	}
+	r := new(DeviceMessage_Keys)
+	r.Keys = m.Keys.CloneVT()
+	return r
+}
+
+func (m *DeviceMessage_Path) CloneVT() isDeviceMessage_Body {
+	if m == nil {
+		return (*DeviceMessage_Path)(nil)
+	}
+	r := new(DeviceMessage_Path)
+	r.Path = m.Path.CloneVT()
 	return r
 }
 
@@ -220,15 +238,6 @@ func (m *EdgeMessage_Routed) CloneVT() isEdgeMessage_Body {
 	return r
 }
 
-func (m *EdgeMessage_Incoming) CloneVT() isEdgeMessage_Body {
-	if m == nil {
-		return (*EdgeMessage_Incoming)(nil)
-	}
-	r := new(EdgeMessage_Incoming)
-	r.Incoming = m.Incoming.CloneVT()
-	return r
-}
-
 func (m *EdgeMessage_Close) CloneVT() isEdgeMessage_Body {
 	if m == nil {
 		return (*EdgeMessage_Close)(nil)
@@ -238,12 +247,57 @@ func (m *EdgeMessage_Close) CloneVT() isEdgeMessage_Body {
 	return r
 }
 
-func (m *EdgeMessage_PathChanged) CloneVT() isEdgeMessage_Body {
+func (m *EdgeMessage_Offer) CloneVT() isEdgeMessage_Body {
 	if m == nil {
-		return (*EdgeMessage_PathChanged)(nil)
+		return (*EdgeMessage_Offer)(nil)
 	}
-	r := new(EdgeMessage_PathChanged)
-	r.PathChanged = m.PathChanged.CloneVT()
+	r := new(EdgeMessage_Offer)
+	r.Offer = m.Offer.CloneVT()
+	return r
+}
+
+func (m *EdgeMessage_Keys) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_Keys)(nil)
+	}
+	r := new(EdgeMessage_Keys)
+	r.Keys = m.Keys.CloneVT()
+	return r
+}
+
+func (m *EdgeMessage_Path) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_Path)(nil)
+	}
+	r := new(EdgeMessage_Path)
+	r.Path = m.Path.CloneVT()
+	return r
+}
+
+func (m *EdgeMessage_LostRouters) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_LostRouters)(nil)
+	}
+	r := new(EdgeMessage_LostRouters)
+	r.LostRouters = m.LostRouters.CloneVT()
+	return r
+}
+
+func (m *EdgeMessage_Rebind) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_Rebind)(nil)
+	}
+	r := new(EdgeMessage_Rebind)
+	r.Rebind = m.Rebind.CloneVT()
+	return r
+}
+
+func (m *EdgeMessage_RouteFailed) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_RouteFailed)(nil)
+	}
+	r := new(EdgeMessage_RouteFailed)
+	r.RouteFailed = m.RouteFailed.CloneVT()
 	return r
 }
 
@@ -253,6 +307,8 @@ func (m *Ping) CloneVT() *Ping {
 	}
 	r := new(Ping)
 	r.KeepaliveMs = m.KeepaliveMs
+	r.Version = m.Version
+	r.Watch = m.Watch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -271,6 +327,9 @@ func (m *Welcome) CloneVT() *Welcome {
 	r := new(Welcome)
 	r.Beacon = m.Beacon.CloneVT()
 	r.Draining = m.Draining
+	r.ViewIndex = m.ViewIndex
+	r.DirectoryDigest = m.DirectoryDigest
+	r.HasController = m.HasController
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -282,14 +341,12 @@ func (m *Welcome) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Bind) CloneVT() *Bind {
+func (m *Present) CloneVT() *Present {
 	if m == nil {
-		return (*Bind)(nil)
+		return (*Present)(nil)
 	}
-	r := new(Bind)
-	r.Service = m.Service
-	r.Instance = m.Instance
-	r.Binding = m.Binding
+	r := new(Present)
+	r.Token = m.Token
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -297,7 +354,82 @@ func (m *Bind) CloneVT() *Bind {
 	return r
 }
 
-func (m *Bind) CloneMessageVT() proto.Message {
+func (m *Present) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Resolve) CloneVT() *Resolve {
+	if m == nil {
+		return (*Resolve)(nil)
+	}
+	r := new(Resolve)
+	r.Service = m.Service
+	r.Binding = m.Binding
+	r.SkipCache = m.SkipCache
+	r.MinIndex = m.MinIndex
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Resolve) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Offer) CloneVT() *Offer {
+	if m == nil {
+		return (*Offer)(nil)
+	}
+	r := new(Offer)
+	r.ServiceId = m.ServiceId
+	r.Index = m.Index
+	if rhs := m.Listeners; rhs != nil {
+		tmpContainer := make([]*OfferedListener, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Listeners = tmpContainer
+	}
+	if rhs := m.Grant; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Grant = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Offer) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *OfferedListener) CloneVT() *OfferedListener {
+	if m == nil {
+		return (*OfferedListener)(nil)
+	}
+	r := new(OfferedListener)
+	r.Binding = m.Binding
+	r.Rank = m.Rank
+	r.Weight = m.Weight
+	r.RoundTripUs = m.RoundTripUs
+	if rhs := m.Statement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Statement = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *OfferedListener) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -307,6 +439,14 @@ func (m *Unbind) CloneVT() *Unbind {
 	}
 	r := new(Unbind)
 	r.Binding = m.Binding
+	r.IsFinished = m.IsFinished
+	if rhs := m.Error; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
+			r.Error = vtpb.CloneVT()
+		} else {
+			r.Error = proto.Clone(rhs).(*v1.Error)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -318,30 +458,34 @@ func (m *Unbind) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *OpenChannel) CloneVT() *OpenChannel {
+func (m *Rebind) CloneVT() *Rebind {
 	if m == nil {
-		return (*OpenChannel)(nil)
+		return (*Rebind)(nil)
 	}
-	r := new(OpenChannel)
-	r.Channel = m.Channel
-	r.Service = m.Service
-	r.Token = m.Token
-	r.HostId = m.HostId
+	r := new(Rebind)
 	r.Binding = m.Binding
-	if rhs := m.Segment; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Segment = tmpBytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
 	}
-	if rhs := m.AvoidEgresses; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.AvoidEgresses = tmpContainer
+	return r
+}
+
+func (m *Rebind) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *LostRouters) CloneVT() *LostRouters {
+	if m == nil {
+		return (*LostRouters)(nil)
 	}
-	if rhs := m.AvoidBindings; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.AvoidBindings = tmpContainer
+	r := new(LostRouters)
+	if rhs := m.Routers; rhs != nil {
+		tmpContainer := make([]*RouterIncarnation, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Routers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -350,7 +494,7 @@ func (m *OpenChannel) CloneVT() *OpenChannel {
 	return r
 }
 
-func (m *OpenChannel) CloneMessageVT() proto.Message {
+func (m *LostRouters) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -360,12 +504,8 @@ func (m *Routed) CloneVT() *Routed {
 	}
 	r := new(Routed)
 	r.Channel = m.Channel
-	r.HostId = m.HostId
-	r.Binding = m.Binding
-	r.EgressId = m.EgressId
 	r.Sequence = m.Sequence
 	r.Index = m.Index
-	r.AnswerTimeoutMs = m.AnswerTimeoutMs
 	if rhs := m.Path; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -382,20 +522,13 @@ func (m *Routed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Incoming) CloneVT() *Incoming {
+func (m *RouteFailed) CloneVT() *RouteFailed {
 	if m == nil {
-		return (*Incoming)(nil)
+		return (*RouteFailed)(nil)
 	}
-	r := new(Incoming)
+	r := new(RouteFailed)
 	r.Channel = m.Channel
-	r.Binding = m.Binding
-	r.IdentityId = m.IdentityId
-	r.IdentityName = m.IdentityName
-	if rhs := m.Segment; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Segment = tmpBytes
-	}
+	r.Route = m.Route
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -403,7 +536,7 @@ func (m *Incoming) CloneVT() *Incoming {
 	return r
 }
 
-func (m *Incoming) CloneMessageVT() proto.Message {
+func (m *RouteFailed) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -413,6 +546,7 @@ func (m *CloseChannel) CloneVT() *CloseChannel {
 	}
 	r := new(CloseChannel)
 	r.Channel = m.Channel
+	r.IsUnsent = m.IsUnsent
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -428,23 +562,6 @@ func (m *CloseChannel) CloneVT() *CloseChannel {
 }
 
 func (m *CloseChannel) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ChannelEvent) CloneVT() *ChannelEvent {
-	if m == nil {
-		return (*ChannelEvent)(nil)
-	}
-	r := new(ChannelEvent)
-	r.Channel = m.Channel
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ChannelEvent) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -592,10 +709,10 @@ func (this *DeviceMessage_Bind) EqualVT(thatIface isDeviceMessage_Body) bool {
 	}
 	if p, q := this.Bind, that.Bind; p != q {
 		if p == nil {
-			p = &Bind{}
+			p = &BindRequest{}
 		}
 		if q == nil {
-			q = &Bind{}
+			q = &BindRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -629,31 +746,6 @@ func (this *DeviceMessage_Unbind) EqualVT(thatIface isDeviceMessage_Body) bool {
 	return true
 }
 
-func (this *DeviceMessage_Open) EqualVT(thatIface isDeviceMessage_Body) bool {
-	that, ok := thatIface.(*DeviceMessage_Open)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Open, that.Open; p != q {
-		if p == nil {
-			p = &OpenChannel{}
-		}
-		if q == nil {
-			q = &OpenChannel{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *DeviceMessage_Close) EqualVT(thatIface isDeviceMessage_Body) bool {
 	that, ok := thatIface.(*DeviceMessage_Close)
 	if !ok {
@@ -679,8 +771,8 @@ func (this *DeviceMessage_Close) EqualVT(thatIface isDeviceMessage_Body) bool {
 	return true
 }
 
-func (this *DeviceMessage_Stalled) EqualVT(thatIface isDeviceMessage_Body) bool {
-	that, ok := thatIface.(*DeviceMessage_Stalled)
+func (this *DeviceMessage_Present) EqualVT(thatIface isDeviceMessage_Body) bool {
+	that, ok := thatIface.(*DeviceMessage_Present)
 	if !ok {
 		return false
 	}
@@ -690,12 +782,87 @@ func (this *DeviceMessage_Stalled) EqualVT(thatIface isDeviceMessage_Body) bool 
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Stalled, that.Stalled; p != q {
+	if p, q := this.Present, that.Present; p != q {
 		if p == nil {
-			p = &ChannelEvent{}
+			p = &Present{}
 		}
 		if q == nil {
-			q = &ChannelEvent{}
+			q = &Present{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *DeviceMessage_Resolve) EqualVT(thatIface isDeviceMessage_Body) bool {
+	that, ok := thatIface.(*DeviceMessage_Resolve)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Resolve, that.Resolve; p != q {
+		if p == nil {
+			p = &Resolve{}
+		}
+		if q == nil {
+			q = &Resolve{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *DeviceMessage_Keys) EqualVT(thatIface isDeviceMessage_Body) bool {
+	that, ok := thatIface.(*DeviceMessage_Keys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Keys, that.Keys; p != q {
+		if p == nil {
+			p = &KeysRequest{}
+		}
+		if q == nil {
+			q = &KeysRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *DeviceMessage_Path) EqualVT(thatIface isDeviceMessage_Body) bool {
+	that, ok := thatIface.(*DeviceMessage_Path)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Path, that.Path; p != q {
+		if p == nil {
+			p = &PathRequest{}
+		}
+		if q == nil {
+			q = &PathRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -937,31 +1104,6 @@ func (this *EdgeMessage_Routed) EqualVT(thatIface isEdgeMessage_Body) bool {
 	return true
 }
 
-func (this *EdgeMessage_Incoming) EqualVT(thatIface isEdgeMessage_Body) bool {
-	that, ok := thatIface.(*EdgeMessage_Incoming)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Incoming, that.Incoming; p != q {
-		if p == nil {
-			p = &Incoming{}
-		}
-		if q == nil {
-			q = &Incoming{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *EdgeMessage_Close) EqualVT(thatIface isEdgeMessage_Body) bool {
 	that, ok := thatIface.(*EdgeMessage_Close)
 	if !ok {
@@ -987,8 +1129,8 @@ func (this *EdgeMessage_Close) EqualVT(thatIface isEdgeMessage_Body) bool {
 	return true
 }
 
-func (this *EdgeMessage_PathChanged) EqualVT(thatIface isEdgeMessage_Body) bool {
-	that, ok := thatIface.(*EdgeMessage_PathChanged)
+func (this *EdgeMessage_Offer) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_Offer)
 	if !ok {
 		return false
 	}
@@ -998,12 +1140,137 @@ func (this *EdgeMessage_PathChanged) EqualVT(thatIface isEdgeMessage_Body) bool 
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.PathChanged, that.PathChanged; p != q {
+	if p, q := this.Offer, that.Offer; p != q {
 		if p == nil {
-			p = &ChannelEvent{}
+			p = &Offer{}
 		}
 		if q == nil {
-			q = &ChannelEvent{}
+			q = &Offer{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *EdgeMessage_Keys) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_Keys)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Keys, that.Keys; p != q {
+		if p == nil {
+			p = &KeysReply{}
+		}
+		if q == nil {
+			q = &KeysReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *EdgeMessage_Path) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_Path)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Path, that.Path; p != q {
+		if p == nil {
+			p = &PathReply{}
+		}
+		if q == nil {
+			q = &PathReply{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *EdgeMessage_LostRouters) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_LostRouters)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.LostRouters, that.LostRouters; p != q {
+		if p == nil {
+			p = &LostRouters{}
+		}
+		if q == nil {
+			q = &LostRouters{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *EdgeMessage_Rebind) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_Rebind)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Rebind, that.Rebind; p != q {
+		if p == nil {
+			p = &Rebind{}
+		}
+		if q == nil {
+			q = &Rebind{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *EdgeMessage_RouteFailed) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_RouteFailed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RouteFailed, that.RouteFailed; p != q {
+		if p == nil {
+			p = &RouteFailed{}
+		}
+		if q == nil {
+			q = &RouteFailed{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1019,6 +1286,12 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.KeepaliveMs != that.KeepaliveMs {
+		return false
+	}
+	if this.Version != that.Version {
+		return false
+	}
+	if this.Watch != that.Watch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1043,6 +1316,15 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.Draining != that.Draining {
 		return false
 	}
+	if this.ViewIndex != that.ViewIndex {
+		return false
+	}
+	if this.DirectoryDigest != that.DirectoryDigest {
+		return false
+	}
+	if this.HasController != that.HasController {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1053,7 +1335,26 @@ func (this *Welcome) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Bind) EqualVT(that *Bind) bool {
+func (this *Present) EqualVT(that *Present) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Token != that.Token {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Present) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Present)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Resolve) EqualVT(that *Resolve) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1062,17 +1363,93 @@ func (this *Bind) EqualVT(that *Bind) bool {
 	if this.Service != that.Service {
 		return false
 	}
-	if this.Instance != that.Instance {
+	if this.Binding != that.Binding {
 		return false
 	}
-	if this.Binding != that.Binding {
+	if this.SkipCache != that.SkipCache {
+		return false
+	}
+	if this.MinIndex != that.MinIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Bind) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Bind)
+func (this *Resolve) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Resolve)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Offer) EqualVT(that *Offer) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ServiceId != that.ServiceId {
+		return false
+	}
+	if len(this.Listeners) != len(that.Listeners) {
+		return false
+	}
+	for i, vx := range this.Listeners {
+		vy := that.Listeners[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &OfferedListener{}
+			}
+			if q == nil {
+				q = &OfferedListener{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if string(this.Grant) != string(that.Grant) {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Offer) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Offer)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *OfferedListener) EqualVT(that *OfferedListener) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Binding != that.Binding {
+		return false
+	}
+	if string(this.Statement) != string(that.Statement) {
+		return false
+	}
+	if this.Rank != that.Rank {
+		return false
+	}
+	if this.Weight != that.Weight {
+		return false
+	}
+	if this.RoundTripUs != that.RoundTripUs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *OfferedListener) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*OfferedListener)
 	if !ok {
 		return false
 	}
@@ -1087,6 +1464,16 @@ func (this *Unbind) EqualVT(that *Unbind) bool {
 	if this.Binding != that.Binding {
 		return false
 	}
+	if equal, ok := interface{}(this.Error).(interface{ EqualVT(*v1.Error) bool }); ok {
+		if !equal.EqualVT(that.Error) {
+			return false
+		}
+	} else if !proto.Equal(this.Error, that.Error) {
+		return false
+	}
+	if this.IsFinished != that.IsFinished {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1097,53 +1484,53 @@ func (this *Unbind) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *OpenChannel) EqualVT(that *OpenChannel) bool {
+func (this *Rebind) EqualVT(that *Rebind) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Channel != that.Channel {
-		return false
-	}
-	if this.Service != that.Service {
-		return false
-	}
-	if this.Token != that.Token {
-		return false
-	}
-	if string(this.Segment) != string(that.Segment) {
-		return false
-	}
-	if this.HostId != that.HostId {
-		return false
-	}
 	if this.Binding != that.Binding {
 		return false
 	}
-	if len(this.AvoidEgresses) != len(that.AvoidEgresses) {
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Rebind) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Rebind)
+	if !ok {
 		return false
 	}
-	for i, vx := range this.AvoidEgresses {
-		vy := that.AvoidEgresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.AvoidBindings) != len(that.AvoidBindings) {
+	return this.EqualVT(that)
+}
+func (this *LostRouters) EqualVT(that *LostRouters) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
 		return false
 	}
-	for i, vx := range this.AvoidBindings {
-		vy := that.AvoidBindings[i]
-		if vx != vy {
-			return false
+	if len(this.Routers) != len(that.Routers) {
+		return false
+	}
+	for i, vx := range this.Routers {
+		vy := that.Routers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RouterIncarnation{}
+			}
+			if q == nil {
+				q = &RouterIncarnation{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *OpenChannel) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*OpenChannel)
+func (this *LostRouters) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*LostRouters)
 	if !ok {
 		return false
 	}
@@ -1156,15 +1543,6 @@ func (this *Routed) EqualVT(that *Routed) bool {
 		return false
 	}
 	if this.Channel != that.Channel {
-		return false
-	}
-	if this.HostId != that.HostId {
-		return false
-	}
-	if this.Binding != that.Binding {
-		return false
-	}
-	if this.EgressId != that.EgressId {
 		return false
 	}
 	if len(this.Path) != len(that.Path) {
@@ -1182,9 +1560,6 @@ func (this *Routed) EqualVT(that *Routed) bool {
 	if this.Index != that.Index {
 		return false
 	}
-	if this.AnswerTimeoutMs != that.AnswerTimeoutMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1195,7 +1570,7 @@ func (this *Routed) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Incoming) EqualVT(that *Incoming) bool {
+func (this *RouteFailed) EqualVT(that *RouteFailed) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1204,23 +1579,14 @@ func (this *Incoming) EqualVT(that *Incoming) bool {
 	if this.Channel != that.Channel {
 		return false
 	}
-	if this.Binding != that.Binding {
-		return false
-	}
-	if this.IdentityId != that.IdentityId {
-		return false
-	}
-	if this.IdentityName != that.IdentityName {
-		return false
-	}
-	if string(this.Segment) != string(that.Segment) {
+	if this.Route != that.Route {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Incoming) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Incoming)
+func (this *RouteFailed) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RouteFailed)
 	if !ok {
 		return false
 	}
@@ -1242,30 +1608,14 @@ func (this *CloseChannel) EqualVT(that *CloseChannel) bool {
 	} else if !proto.Equal(this.Error, that.Error) {
 		return false
 	}
+	if this.IsUnsent != that.IsUnsent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *CloseChannel) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*CloseChannel)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ChannelEvent) EqualVT(that *ChannelEvent) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Channel != that.Channel {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ChannelEvent) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ChannelEvent)
 	if !ok {
 		return false
 	}
@@ -1456,29 +1806,6 @@ func (m *DeviceMessage_Unbind) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
-func (m *DeviceMessage_Open) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *DeviceMessage_Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Open != nil {
-		size, err := m.Open.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x42
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x42
-	}
-	return len(dAtA) - i, nil
-}
 func (m *DeviceMessage_Close) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1502,26 +1829,95 @@ func (m *DeviceMessage_Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *DeviceMessage_Stalled) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DeviceMessage_Present) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DeviceMessage_Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DeviceMessage_Present) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Stalled != nil {
-		size, err := m.Stalled.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Present != nil {
+		size, err := m.Present.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x5a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x5a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *DeviceMessage_Resolve) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeviceMessage_Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Resolve != nil {
+		size, err := m.Resolve.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
+func (m *DeviceMessage_Keys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeviceMessage_Keys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Keys != nil {
+		size, err := m.Keys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *DeviceMessage_Path) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeviceMessage_Path) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Path != nil {
+		size, err := m.Path.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x72
 	}
 	return len(dAtA) - i, nil
 }
@@ -1768,29 +2164,6 @@ func (m *EdgeMessage_Routed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *EdgeMessage_Incoming) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *EdgeMessage_Incoming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Incoming != nil {
-		size, err := m.Incoming.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x52
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x52
-	}
-	return len(dAtA) - i, nil
-}
 func (m *EdgeMessage_Close) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1814,26 +2187,153 @@ func (m *EdgeMessage_Close) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *EdgeMessage_PathChanged) MarshalToVT(dAtA []byte) (int, error) {
+func (m *EdgeMessage_Offer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *EdgeMessage_PathChanged) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *EdgeMessage_Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.PathChanged != nil {
-		size, err := m.PathChanged.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Offer != nil {
+		size, err := m.Offer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x6a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x62
+		dAtA[i] = 0x6a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *EdgeMessage_Keys) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_Keys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Keys != nil {
+		size, err := m.Keys.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x72
+	}
+	return len(dAtA) - i, nil
+}
+func (m *EdgeMessage_Path) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_Path) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Path != nil {
+		size, err := m.Path.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x7a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *EdgeMessage_LostRouters) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_LostRouters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.LostRouters != nil {
+		size, err := m.LostRouters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *EdgeMessage_Rebind) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_Rebind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Rebind != nil {
+		size, err := m.Rebind.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *EdgeMessage_RouteFailed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_RouteFailed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RouteFailed != nil {
+		size, err := m.RouteFailed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
 	}
 	return len(dAtA) - i, nil
 }
@@ -1866,6 +2366,23 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Watch {
+		i--
+		if m.Watch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Version) > 0 {
+		i -= len(m.Version)
+		copy(dAtA[i:], m.Version)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Version)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.KeepaliveMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepaliveMs))
@@ -1905,6 +2422,27 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasController {
+		i--
+		if m.HasController {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.DirectoryDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DirectoryDigest))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.ViewIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewIndex))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Draining {
 		i--
 		if m.Draining {
@@ -1928,7 +2466,7 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bind) MarshalVT() (dAtA []byte, err error) {
+func (m *Present) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1941,12 +2479,12 @@ func (m *Bind) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bind) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Present) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Present) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1958,18 +2496,66 @@ func (m *Bind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Token) > 0 {
+		i -= len(m.Token)
+		copy(dAtA[i:], m.Token)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Token)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Resolve) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Resolve) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.SkipCache {
+		i--
+		if m.SkipCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Binding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
 		i--
-		dAtA[i] = 0x19
-	}
-	if len(m.Instance) > 0 {
-		i -= len(m.Instance)
-		copy(dAtA[i:], m.Instance)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Instance)))
-		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x11
 	}
 	if len(m.Service) > 0 {
 		i -= len(m.Service)
@@ -1977,6 +2563,129 @@ func (m *Bind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Service)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Offer) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Offer) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.Grant) > 0 {
+		i -= len(m.Grant)
+		copy(dAtA[i:], m.Grant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Grant)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Listeners) > 0 {
+		for iNdEx := len(m.Listeners) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Listeners[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if m.ServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OfferedListener) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OfferedListener) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OfferedListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Weight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Weight))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Rank != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rank))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Statement) > 0 {
+		i -= len(m.Statement)
+		copy(dAtA[i:], m.Statement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Statement)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.Binding != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -2011,6 +2720,38 @@ func (m *Unbind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFinished {
+		i--
+		if m.IsFinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Error != nil {
+		if vtmsg, ok := interface{}(m.Error).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Error)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.Binding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
@@ -2020,7 +2761,7 @@ func (m *Unbind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *OpenChannel) MarshalVT() (dAtA []byte, err error) {
+func (m *Rebind) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2033,12 +2774,12 @@ func (m *OpenChannel) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *OpenChannel) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Rebind) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *OpenChannel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Rebind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2050,71 +2791,56 @@ func (m *OpenChannel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.AvoidBindings) > 0 {
-		for iNdEx := len(m.AvoidBindings) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AvoidBindings[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AvoidBindings)*8))
-		i--
-		dAtA[i] = 0x42
-	}
-	if len(m.AvoidEgresses) > 0 {
-		var pksize2 int
-		for _, num := range m.AvoidEgresses {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.AvoidEgresses {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x3a
-	}
 	if m.Binding != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
 		i--
-		dAtA[i] = 0x31
+		dAtA[i] = 0x9
 	}
-	if m.HostId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
-		i--
-		dAtA[i] = 0x28
+	return len(dAtA) - i, nil
+}
+
+func (m *LostRouters) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
 	}
-	if len(m.Segment) > 0 {
-		i -= len(m.Segment)
-		copy(dAtA[i:], m.Segment)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Segment)))
-		i--
-		dAtA[i] = 0x22
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
 	}
-	if len(m.Token) > 0 {
-		i -= len(m.Token)
-		copy(dAtA[i:], m.Token)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Token)))
-		i--
-		dAtA[i] = 0x1a
+	return dAtA[:n], nil
+}
+
+func (m *LostRouters) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LostRouters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
 	}
-	if len(m.Service) > 0 {
-		i -= len(m.Service)
-		copy(dAtA[i:], m.Service)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Service)))
-		i--
-		dAtA[i] = 0x12
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Channel != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Channel))
-		i--
-		dAtA[i] = 0x8
+	if len(m.Routers) > 0 {
+		for iNdEx := len(m.Routers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Routers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -2149,11 +2875,6 @@ func (m *Routed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AnswerTimeoutMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnswerTimeoutMs))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -2184,22 +2905,6 @@ func (m *Routed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.EgressId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EgressId))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.Binding != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
-		i--
-		dAtA[i] = 0x19
-	}
-	if m.HostId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.Channel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Channel))
 		i--
@@ -2208,7 +2913,7 @@ func (m *Routed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Incoming) MarshalVT() (dAtA []byte, err error) {
+func (m *RouteFailed) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2221,12 +2926,12 @@ func (m *Incoming) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Incoming) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RouteFailed) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Incoming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RouteFailed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2238,30 +2943,10 @@ func (m *Incoming) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Segment) > 0 {
-		i -= len(m.Segment)
-		copy(dAtA[i:], m.Segment)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Segment)))
+	if m.Route != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Route))
 		i--
-		dAtA[i] = 0x2a
-	}
-	if len(m.IdentityName) > 0 {
-		i -= len(m.IdentityName)
-		copy(dAtA[i:], m.IdentityName)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdentityName)))
-		i--
-		dAtA[i] = 0x22
-	}
-	if m.IdentityId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdentityId))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Binding != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Binding))
-		i--
-		dAtA[i] = 0x11
+		dAtA[i] = 0x10
 	}
 	if m.Channel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Channel))
@@ -2301,6 +2986,16 @@ func (m *CloseChannel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnsent {
+		i--
+		if m.IsUnsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Error != nil {
 		if vtmsg, ok := interface{}(m.Error).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2322,44 +3017,6 @@ func (m *CloseChannel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x12
-	}
-	if m.Channel != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Channel))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ChannelEvent) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ChannelEvent) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ChannelEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Channel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Channel))
@@ -2469,20 +3126,6 @@ func (m *DeviceMessage_Unbind) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *DeviceMessage_Open) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Open != nil {
-		l = m.Open.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 2
-	}
-	return n
-}
 func (m *DeviceMessage_Close) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2497,14 +3140,56 @@ func (m *DeviceMessage_Close) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *DeviceMessage_Stalled) SizeVT() (n int) {
+func (m *DeviceMessage_Present) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Stalled != nil {
-		l = m.Stalled.SizeVT()
+	if m.Present != nil {
+		l = m.Present.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *DeviceMessage_Resolve) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Resolve != nil {
+		l = m.Resolve.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *DeviceMessage_Keys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Keys != nil {
+		l = m.Keys.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *DeviceMessage_Path) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Path != nil {
+		l = m.Path.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -2645,20 +3330,6 @@ func (m *EdgeMessage_Routed) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *EdgeMessage_Incoming) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Incoming != nil {
-		l = m.Incoming.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 2
-	}
-	return n
-}
 func (m *EdgeMessage_Close) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2673,17 +3344,87 @@ func (m *EdgeMessage_Close) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *EdgeMessage_PathChanged) SizeVT() (n int) {
+func (m *EdgeMessage_Offer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.PathChanged != nil {
-		l = m.PathChanged.SizeVT()
+	if m.Offer != nil {
+		l = m.Offer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
+	}
+	return n
+}
+func (m *EdgeMessage_Keys) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Keys != nil {
+		l = m.Keys.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *EdgeMessage_Path) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Path != nil {
+		l = m.Path.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 2
+	}
+	return n
+}
+func (m *EdgeMessage_LostRouters) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LostRouters != nil {
+		l = m.LostRouters.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *EdgeMessage_Rebind) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Rebind != nil {
+		l = m.Rebind.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *EdgeMessage_RouteFailed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RouteFailed != nil {
+		l = m.RouteFailed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
 	}
 	return n
 }
@@ -2695,6 +3436,13 @@ func (m *Ping) SizeVT() (n int) {
 	_ = l
 	if m.KeepaliveMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepaliveMs))
+	}
+	l = len(m.Version)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Watch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2713,11 +3461,34 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.Draining {
 		n += 2
 	}
+	if m.ViewIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ViewIndex))
+	}
+	if m.DirectoryDigest != 0 {
+		n += 9
+	}
+	if m.HasController {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Bind) SizeVT() (n int) {
+func (m *Present) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Token)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Resolve) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2727,12 +3498,66 @@ func (m *Bind) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.Instance)
+	if m.Binding != 0 {
+		n += 9
+	}
+	if m.SkipCache {
+		n += 2
+	}
+	if m.MinIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Offer) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ServiceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceId))
+	}
+	if len(m.Listeners) > 0 {
+		for _, e := range m.Listeners {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.Grant)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OfferedListener) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
 	if m.Binding != 0 {
 		n += 9
+	}
+	l = len(m.Statement)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rank != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rank))
+	}
+	if m.Weight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Weight))
+	}
+	if m.RoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2747,46 +3572,47 @@ func (m *Unbind) SizeVT() (n int) {
 	if m.Binding != 0 {
 		n += 9
 	}
+	if m.Error != nil {
+		if size, ok := interface{}(m.Error).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Error)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFinished {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *OpenChannel) SizeVT() (n int) {
+func (m *Rebind) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Channel != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Channel))
-	}
-	l = len(m.Service)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Token)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Segment)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.HostId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
-	}
 	if m.Binding != 0 {
 		n += 9
 	}
-	if len(m.AvoidEgresses) > 0 {
-		l = 0
-		for _, e := range m.AvoidEgresses {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LostRouters) SizeVT() (n int) {
+	if m == nil {
+		return 0
 	}
-	if len(m.AvoidBindings) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.AvoidBindings)*8)) + len(m.AvoidBindings)*8
+	var l int
+	_ = l
+	if len(m.Routers) > 0 {
+		for _, e := range m.Routers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2801,15 +3627,6 @@ func (m *Routed) SizeVT() (n int) {
 	if m.Channel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Channel))
 	}
-	if m.HostId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
-	}
-	if m.Binding != 0 {
-		n += 9
-	}
-	if m.EgressId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EgressId))
-	}
 	if len(m.Path) > 0 {
 		l = 0
 		for _, e := range m.Path {
@@ -2823,14 +3640,11 @@ func (m *Routed) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.AnswerTimeoutMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnswerTimeoutMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Incoming) SizeVT() (n int) {
+func (m *RouteFailed) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2839,19 +3653,8 @@ func (m *Incoming) SizeVT() (n int) {
 	if m.Channel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Channel))
 	}
-	if m.Binding != 0 {
-		n += 9
-	}
-	if m.IdentityId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentityId))
-	}
-	l = len(m.IdentityName)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Segment)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Route != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Route))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2876,18 +3679,8 @@ func (m *CloseChannel) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ChannelEvent) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Channel != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Channel))
+	if m.IsUnsent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3143,12 +3936,12 @@ func (m *DeviceMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			if oneof, ok := m.Body.(*DeviceMessage_Bind); ok {
-				if err := oneof.Bind.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				if err := oneof.Bind.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Bind{}
-				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				v := &BindRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 				m.Body = &DeviceMessage_Bind{Bind: v}
@@ -3195,47 +3988,6 @@ func (m *DeviceMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &DeviceMessage_Unbind{Unbind: v}
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*DeviceMessage_Open); ok {
-				if err := oneof.Open.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-					return err
-				}
-			} else {
-				v := &OpenChannel{}
-				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-					return err
-				}
-				m.Body = &DeviceMessage_Open{Open: v}
-			}
-			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Close", wireType)
@@ -3277,9 +4029,9 @@ func (m *DeviceMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &DeviceMessage_Close{Close: v}
 			}
 			iNdEx = postIndex
-		case 10:
+		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Present", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3306,16 +4058,139 @@ func (m *DeviceMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*DeviceMessage_Stalled); ok {
-				if err := oneof.Stalled.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if oneof, ok := m.Body.(*DeviceMessage_Present); ok {
+				if err := oneof.Present.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 					return err
 				}
 			} else {
-				v := &ChannelEvent{}
+				v := &Present{}
 				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 					return err
 				}
-				m.Body = &DeviceMessage_Stalled{Stalled: v}
+				m.Body = &DeviceMessage_Present{Present: v}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolve", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*DeviceMessage_Resolve); ok {
+				if err := oneof.Resolve.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &Resolve{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Body = &DeviceMessage_Resolve{Resolve: v}
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*DeviceMessage_Keys); ok {
+				if err := oneof.Keys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeysRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &DeviceMessage_Keys{Keys: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Path", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*DeviceMessage_Path); ok {
+				if err := oneof.Path.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PathRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &DeviceMessage_Path{Path: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -3740,47 +4615,6 @@ func (m *EdgeMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &EdgeMessage_Routed{Routed: v}
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*EdgeMessage_Incoming); ok {
-				if err := oneof.Incoming.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-					return err
-				}
-			} else {
-				v := &Incoming{}
-				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-					return err
-				}
-				m.Body = &EdgeMessage_Incoming{Incoming: v}
-			}
-			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Close", wireType)
@@ -3822,9 +4656,9 @@ func (m *EdgeMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &EdgeMessage_Close{Close: v}
 			}
 			iNdEx = postIndex
-		case 12:
+		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PathChanged", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Offer", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3851,16 +4685,221 @@ func (m *EdgeMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*EdgeMessage_PathChanged); ok {
-				if err := oneof.PathChanged.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if oneof, ok := m.Body.(*EdgeMessage_Offer); ok {
+				if err := oneof.Offer.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 					return err
 				}
 			} else {
-				v := &ChannelEvent{}
+				v := &Offer{}
 				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 					return err
 				}
-				m.Body = &EdgeMessage_PathChanged{PathChanged: v}
+				m.Body = &EdgeMessage_Offer{Offer: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keys", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_Keys); ok {
+				if err := oneof.Keys.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &KeysReply{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_Keys{Keys: v}
+			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Path", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_Path); ok {
+				if err := oneof.Path.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PathReply{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_Path{Path: v}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostRouters", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_LostRouters); ok {
+				if err := oneof.LostRouters.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &LostRouters{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_LostRouters{LostRouters: v}
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebind", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_Rebind); ok {
+				if err := oneof.Rebind.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &Rebind{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_Rebind{Rebind: v}
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteFailed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_RouteFailed); ok {
+				if err := oneof.RouteFailed.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+			} else {
+				v := &RouteFailed{}
+				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_RouteFailed{RouteFailed: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -3941,6 +4980,58 @@ func (m *Ping) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Version = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Watch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Watch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4056,6 +5147,55 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ViewIndex", wireType)
+			}
+			m.ViewIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ViewIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryDigest", wireType)
+			}
+			m.DirectoryDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasController", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasController = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4078,11 +5218,11 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *Bind) UnmarshalVT(dAtA []byte) error {
+func (m *Present) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *Bind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *Present) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -4109,10 +5249,101 @@ func (m *Bind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bind: wiretype end group for non-group")
+			return fmt.Errorf("proto: Present: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bind: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Present: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Resolve) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Resolve: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Resolve: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4148,38 +5379,6 @@ func (m *Bind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Service = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Instance", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Instance = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
 			}
@@ -4189,6 +5388,370 @@ func (m *Bind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipCache = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinIndex", wireType)
+			}
+			m.MinIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Offer) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *Offer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Offer: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Offer: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceId", wireType)
+			}
+			m.ServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listeners", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Listeners = append(m.Listeners, &OfferedListener{})
+			if err := m.Listeners[len(m.Listeners)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Grant = append(m.Grant[:0], dAtA[iNdEx:postIndex]...)
+			if m.Grant == nil {
+				m.Grant = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OfferedListener) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OfferedListener: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OfferedListener: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
+			}
+			m.Binding = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Statement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Statement = append(m.Statement[:0], dAtA[iNdEx:postIndex]...)
+			if m.Statement == nil {
+				m.Statement = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rank", wireType)
+			}
+			m.Rank = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rank |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weight", wireType)
+			}
+			m.Weight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Weight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
+			}
+			m.RoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4258,6 +5821,70 @@ func (m *Unbind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Error", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Error == nil {
+				m.Error = &v1.Error{}
+			}
+			if unmarshal, ok := interface{}(m.Error).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Error); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4280,11 +5907,11 @@ func (m *Unbind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *OpenChannel) UnmarshalVT(dAtA []byte) error {
+func (m *Rebind) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *OpenChannel) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *Rebind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -4311,149 +5938,13 @@ func (m *OpenChannel) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: OpenChannel: wiretype end group for non-group")
+			return fmt.Errorf("proto: Rebind: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: OpenChannel: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Rebind: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Channel", wireType)
-			}
-			m.Channel = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Channel |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Service", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Service = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Token = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Segment", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Segment = append(m.Segment[:0], dAtA[iNdEx:postIndex]...)
-			if m.Segment == nil {
-				m.Segment = []byte{}
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HostId", wireType)
-			}
-			m.HostId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HostId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
 			}
@@ -4463,134 +5954,99 @@ func (m *OpenChannel) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 7:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.AvoidEgresses = append(m.AvoidEgresses, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.AvoidEgresses) == 0 {
-					m.AvoidEgresses = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.AvoidEgresses = append(m.AvoidEgresses, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AvoidEgresses", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-		case 8:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.AvoidBindings = append(m.AvoidBindings, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.AvoidBindings) == 0 {
-					m.AvoidBindings = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.AvoidBindings = append(m.AvoidBindings, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AvoidBindings", wireType)
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
 			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *LostRouters) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *LostRouters) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LostRouters: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LostRouters: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Routers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Routers = append(m.Routers, &RouterIncarnation{})
+			if err := m.Routers[len(m.Routers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4665,54 +6121,6 @@ func (m *Routed) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Channel |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HostId", wireType)
-			}
-			m.HostId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HostId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
-			}
-			m.Binding = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EgressId", wireType)
-			}
-			m.EgressId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EgressId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4831,25 +6239,6 @@ func (m *Routed) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnswerTimeoutMs", wireType)
-			}
-			m.AnswerTimeoutMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AnswerTimeoutMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4872,11 +6261,11 @@ func (m *Routed) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *Incoming) UnmarshalVT(dAtA []byte) error {
+func (m *RouteFailed) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *Incoming) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *RouteFailed) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -4903,10 +6292,10 @@ func (m *Incoming) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Incoming: wiretype end group for non-group")
+			return fmt.Errorf("proto: RouteFailed: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Incoming: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RouteFailed: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4929,20 +6318,10 @@ func (m *Incoming) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
-			}
-			m.Binding = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdentityId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
 			}
-			m.IdentityId = 0
+			m.Route = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4952,77 +6331,11 @@ func (m *Incoming) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.IdentityId |= uint32(b&0x7F) << shift
+				m.Route |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdentityName", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.IdentityName = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Segment", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Segment = append(m.Segment[:0], dAtA[iNdEx:postIndex]...)
-			if m.Segment == nil {
-				m.Segment = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5145,70 +6458,11 @@ func (m *CloseChannel) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ChannelEvent) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *ChannelEvent) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ChannelEvent: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ChannelEvent: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Channel", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnsent", wireType)
 			}
-			m.Channel = 0
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5218,11 +6472,12 @@ func (m *ChannelEvent) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Channel |= uint64(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.IsUnsent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,112 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+// MaxPathLength is the greatest number of routers on a path.
+const MaxPathLength = 8
+
+// maxEncodedPathSize bounds the result of Path.Append.
+const maxEncodedPathSize = 1 + 4*MaxPathLength
+
+// ErrInvalidPath means that a path is empty, too long, truncated or has a loop.
+var ErrInvalidPath = errors.New("invalid path")
+
+// Path is a comparable, loop-free list of routers, source first.
+type Path struct {
+	routers [MaxPathLength]ids.Router
+	length  uint8
+}
+
+// Hop is one link of a path, in its direction.
+type Hop struct{ From, To ids.Router }
+
+// NewPath returns the path through routers.
+func NewPath[ID ~uint32](routers ...ID) (Path, error) {
+	var path Path
+	if len(routers) == 0 || len(routers) > MaxPathLength {
+		return path, fmt.Errorf("%w: length=%d limit=%d", ErrInvalidPath, len(routers), MaxPathLength)
+	}
+	for index, router := range routers {
+		if slices.Contains(routers[:index], router) {
+			return Path{}, fmt.Errorf("%w: router %d appears twice", ErrInvalidPath, router)
+		}
+		path.routers[index] = ids.Router(router)
+	}
+	path.length = uint8(len(routers))
+	return path, nil
+}
+
+// ParsePath decodes the path at the start of encoded and returns the rest.
+func ParsePath(encoded []byte) (Path, []byte, error) {
+	if len(encoded) == 0 || encoded[0] > MaxPathLength || len(encoded) < 1+4*int(encoded[0]) {
+		return Path{}, nil, ErrInvalidPath
+	}
+	var routers [MaxPathLength]ids.Router
+	length := int(encoded[0])
+	for index := range length {
+		routers[index] = ids.Router(binary.BigEndian.Uint32(encoded[1+4*index:]))
+	}
+	path, err := NewPath(routers[:length]...)
+	return path, encoded[1+4*length:], err
+}
+
+// Append appends the length and the big-endian router IDs to buffer.
+func (p Path) Append(buffer []byte) []byte {
+	buffer = append(buffer, p.length)
+	for _, router := range p.routers[:p.length] {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(router))
+	}
+	return buffer
+}
+
+// Len returns the number of routers.
+func (p Path) Len() int { return int(p.length) }
+
+// At returns the router at index.
+func (p Path) At(index int) ids.Router { return p.routers[index] }
+
+// Source returns the first router.
+func (p Path) Source() ids.Router { return p.routers[0] }
+
+// Destination returns the last router of a nonempty path.
+func (p Path) Destination() ids.Router { return p.routers[p.length-1] }
+
+// Index returns the index of router, or -1.
+func (p Path) Index(router ids.Router) int { return slices.Index(p.routers[:p.length], router) }
+
+// Prefix returns the first length routers.
+func (p Path) Prefix(length int) Path {
+	clear(p.routers[length:])
+	p.length = uint8(length)
+	return p
+}
+
+// Reverse returns the path from the destination to the source.
+func (p Path) Reverse() Path {
+	slices.Reverse(p.routers[:p.length])
+	return p
+}
+
+// Contains reports whether the path crosses hop in its direction.
+func (p Path) Contains(hop Hop) bool {
+	index := p.Index(hop.From)
+	return index >= 0 && index+1 < p.Len() && p.routers[index+1] == hop.To
+}
+
+// IDs returns the routers in protobuf form.
+func (p Path) IDs() []uint32 {
+	result := make([]uint32, p.length)
+	for index := range result {
+		result[index] = uint32(p.routers[index])
+	}
+	return result
+}
+
+func (p Path) String() string { return fmt.Sprint(p.IDs()) }

@@ -1,0 +1,42 @@
+package protocol
+
+import "time"
+
+// These are the timers that two nodes share. TestTimerInequalities states how they depend on each other.
+const (
+	// MaxBackgroundDelay is the longest wait of a background frame at one idle hop.
+	MaxBackgroundDelay = 400 * time.Millisecond
+	// StatusInterval is the time between a controller's statuses to one router.
+	StatusInterval = 500 * time.Millisecond
+	// HeartbeatInterval is the time between a router's heartbeats to one controller.
+	HeartbeatInterval = time.Second
+	// ReportInterval is the longest wait of an opened circuit, or of an egress's
+	// new access, before it is sent to a controller.
+	ReportInterval = 400 * time.Millisecond
+	// CloseTimeout is the least silence after which a link or control connection is closed.
+	CloseTimeout = 5 * time.Second
+
+	// DeviceKeepalive is the longest time in which a device sends nothing to its router.
+	DeviceKeepalive = 10 * time.Second
+	// KeepaliveGrace is how late a device's keepalive may be before its router disconnects it.
+	KeepaliveGrace = 6 * time.Second
+	// ResumeTimeout is how long after the last sign of a client its host keeps
+	// a stream that has no circuit.
+	ResumeTimeout = 26 * time.Second
+	// ExitedResumeTimeout replaces ResumeTimeout when the client's end closed or reset its connection.
+	ExitedResumeTimeout = 10 * time.Second
+
+	// AuditInterval is the longest time between two audits of one ingress by one listener.
+	AuditInterval = 20 * time.Second
+	// AuditTimeout is how long an ingress or a listener keeps a circuit that
+	// neither an audit nor a frame has confirmed.
+	AuditTimeout = 50 * time.Second
+	// EgressRetention is how long a ticket goes on listing an egress that is offline.
+	EgressRetention = 5 * time.Second
+
+	// KeySetLifetime is how long an endpoint trusts signing keys that no controller has confirmed.
+	KeySetLifetime = 20 * time.Minute
+	// KeySetRefreshInterval is the longest time between a host's requests for
+	// cluster time and signing keys, and between its repetitions of a bind.
+	KeySetRefreshInterval = 4 * time.Minute
+)
