@@ -10,7 +10,7 @@ builds:
   - main: ./cmd/holdfast
     env: [CGO_ENABLED=0]
     flags: [-trimpath]
-    ldflags: ["-s -w -X github.com/wirrin-logistics/holdfast/internal/cli.releaseVersion={{ .Version }}"]
+    ldflags: ["-s -w"]
     goos: [linux, darwin]
     goarch: [amd64, arm64]
     mod_timestamp: "{{ .CommitTimestamp }}"
@@ -49,3 +49,7 @@ nfpms:
 
 changelog:
   disable: true
+
+# The packages take their version from the source, not from a Git tag.
+snapshot:
+  version_template: '{{ trimsuffix (trimprefix (filter (mustReadFile "internal/version/version.go") "^const Number") "const Number = \"") "\"" }}'

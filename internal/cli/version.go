@@ -1,15 +1,13 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// releaseVersion is set by the linker in a release build.
-var releaseVersion string
+	"github.com/wirrin-logistics/holdfast/internal/version"
+)
 
 type buildVersion struct {
 	Version   string `json:"version"`
@@ -19,24 +17,23 @@ type buildVersion struct {
 }
 
 func readBuildVersion() buildVersion {
-	version := buildVersion{Version: releaseVersion, Commit: "unknown", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	build := buildVersion{Version: version.Number, Commit: "unknown", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		version.Version = cmp.Or(version.Version, info.Main.Version)
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
-				version.Commit = setting.Value
+				build.Commit = setting.Value
 			}
 		}
 	}
-	return version
+	return build
 }
 
 func (a *application) newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			version := readBuildVersion()
-			return a.writeSummary(version, "holdfast %s (commit %.12s, %s, %s)", version.Version, version.Commit, version.GoVersion, version.Platform)
+			build := readBuildVersion()
+			return a.writeSummary(build, "holdfast %s (commit %.12s, %s, %s)", build.Version, build.Commit, build.GoVersion, build.Platform)
 		},
 	}
 }
