@@ -29,7 +29,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/hugepage"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -104,11 +103,6 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
-	c.workers.Go(func() {
-		if err := hugepage.AdviseHeap(c.lifetime); err != nil {
-			options.Logger.Info("the heap stays on small pages", "error", err)
-		}
-	})
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
 	return c, nil
 }

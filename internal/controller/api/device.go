@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -142,9 +143,14 @@ func (s *Server) selectRouters(snapshot *store.Snapshot, identity ids.Identity, 
 		hash          uint64
 	}
 	var candidates []candidate
+	current := s.Gateway.ReadState()
+	committed, found := current.Snapshot.Identity(identity)
+	if !found {
+		return nil
+	}
 	for _, presence := range s.Gateway.ListRouters() {
 		router := snapshot.Router(presence.ID)
-		if presence.Address == "" || !snapshot.CanUseRouter(identity, presence.ID) {
+		if presence.Address == "" || !current.Allows(&decision.Access{Client: decision.NewParty(&committed), Ingress: presence.ID}) {
 			continue
 		}
 		entry := candidate{name: router.GetName(), address: presence.Address, hash: wire.HashCircuit(uint64(identity), uint64(presence.ID))}

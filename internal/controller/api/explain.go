@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -18,43 +19,26 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	explanation := current.snapshot.Explain(request.Identity, request.Service)
+	decisionState := s.Gateway.ReadState()
+	explanation := decisionState.Explain(request.Identity, request.Service)
 	response := &apiv1.ExplainResponse{Index: current.snapshot.Index(), Controller: s.ReadCredentials().Name, Policies: explanation.Policies, Connectable: true}
 	addStep := func(name string, passed bool, format string, arguments ...any) {
 		response.Steps = append(response.Steps, &apiv1.ExplainStep{Name: name, Passed: passed, Detail: fmt.Sprintf(format, arguments...)})
 		response.Connectable = response.Connectable && passed
 	}
-	if explanation.Identity == 0 || explanation.Service == 0 {
-		addStep(explanation.Missing, false, "%s", explanation.Reason)
+	if missing := explanation.Missing; missing != nil {
+		addStep(missing.Name, false, "%s", missing.Detail)
+		return response, nil
+	}
+	response.Allowed = !explanation.Blocked && explanation.Policy.Passed
+	for _, step := range []decision.Step{explanation.Identity, explanation.Policy} {
+		addStep(step.Name, step.Passed, "%s", step.Detail)
+	}
+	if explanation.Blocked {
 		return response, nil
 	}
 
-	identity, _ := current.snapshot.Identity(explanation.Identity)
-	blocked := identity.Blocked || s.Gateway.IsBlocked(identity.ID)
-	response.Allowed = !blocked && len(explanation.Policies) > 0
-	switch {
-	case identity.Blocked:
-		addStep("identity", false, "identity %q is blocked", identity.Name)
-	case blocked:
-		addStep("identity", false, "identity %q has an emergency block that is not yet committed", identity.Name)
-	case !identity.Enrolled:
-		addStep("identity", false, "identity %q is not enrolled", identity.Name)
-	default:
-		addStep("identity", true, "identity %q is enrolled", identity.Name)
-	}
-	switch {
-	case len(explanation.Policies) > 0:
-		addStep("policy", true, "granted by dial policy %s", strings.Join(explanation.Policies, ", "))
-	case explanation.Missing == "policy":
-		addStep("policy", false, "%s", explanation.Reason)
-	default:
-		addStep("policy", false, "no dial policy selects both the identity and the service")
-	}
-	if blocked {
-		return response, nil
-	}
-
-	route := s.Gateway.ExplainRoute(explanation.Identity, explanation.Service)
+	route := s.Gateway.ExplainRoute(explanation.Routers, explanation.Service)
 	addStep("router", route.RouterCount > 0, "use_router policies allow %d routers, of which %d are online", len(explanation.Routers), route.RouterCount)
 	// A provisional terminator may disappear between the two reads of presence.
 	terminatorCount := max(s.countTerminators(current.snapshot, request.Service), route.OnlineCount)

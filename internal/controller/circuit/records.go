@@ -3,7 +3,7 @@ package circuit
 import (
 	"math/rand/v2"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 )
@@ -28,11 +28,11 @@ type record struct {
 	// hops is the path after the ingress. Table.longPaths holds a longer path.
 	hops     [inlineHopCount]ids.Router
 	hopCount uint8
-	verdict  auth.Verdict
+	verdict  decision.Verdict
 }
 
-func (r *record) access() auth.Access {
-	return auth.Access{Index: r.index, KeyPrefix: r.keyPrefix, Identity: r.identity, Service: r.service, Host: r.host}
+func (r *record) access() decision.Access {
+	return decision.Access{Index: r.index, Client: decision.Party{ID: r.identity, KeyPrefix: r.keyPrefix}, Service: r.service, Host: decision.Party{ID: r.host}}
 }
 
 // slot is an entry of the hash index.

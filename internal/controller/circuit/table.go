@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -25,7 +25,7 @@ const (
 type Circuit struct {
 	Sequence uint64
 	Epoch    ids.Epoch
-	Access   auth.Access
+	Access   decision.Access
 	// Path starts with the ingress.
 	Path []uint32
 }
@@ -41,7 +41,7 @@ type Info struct {
 }
 
 // AccessCheck judges a circuit against current state.
-type AccessCheck func(access auth.Access, egress ids.Router) auth.Verdict
+type AccessCheck func(access decision.Access, egress ids.Router) decision.Verdict
 
 // Table holds the circuits of one incarnation of one ingress. It is not safe for concurrent use.
 type Table struct {
@@ -50,7 +50,7 @@ type Table struct {
 	records     recordSet
 	// longPaths holds the hops that do not fit in a record, by sequence.
 	longPaths map[uint64][]ids.Router
-	// pendingCount is the number of records whose verdict is not auth.Allowed.
+	// pendingCount is the number of records whose verdict is not decision.Allowed.
 	pendingCount int
 }
 
@@ -75,9 +75,9 @@ func CheckPath(ingress ids.Router, path []uint32) error {
 }
 
 // Put records circuit, unless its record has a greater epoch. circuit.Path
-// must pass CheckPath. Unless verdict is auth.Allowed, every CollectRevoked
+// must pass CheckPath. Unless verdict is decision.Allowed, every CollectRevoked
 // checks the circuit again.
-func (t *Table) Put(circuit *Circuit, verdict auth.Verdict) error {
+func (t *Table) Put(circuit *Circuit, verdict decision.Verdict) error {
 	entry := t.records.find(circuit.Sequence)
 	switch {
 	case entry != nil && entry.epoch > circuit.Epoch:
@@ -90,8 +90,8 @@ func (t *Table) Put(circuit *Circuit, verdict auth.Verdict) error {
 		delete(t.longPaths, circuit.Sequence)
 	}
 	access := &circuit.Access
-	entry.epoch, entry.index, entry.keyPrefix = circuit.Epoch, access.Index, access.KeyPrefix
-	entry.identity, entry.service, entry.host = access.Identity, access.Service, access.Host
+	entry.epoch, entry.index, entry.keyPrefix = circuit.Epoch, access.Index, access.Client.KeyPrefix
+	entry.identity, entry.service, entry.host = access.Client.ID, access.Service, access.Host.ID
 	entry.hopCount = uint8(len(circuit.Path) - 1)
 	if entry.hopCount > inlineHopCount {
 		t.longPaths[circuit.Sequence] = make([]ids.Router, entry.hopCount)
@@ -136,21 +136,21 @@ func (t *Table) ComputeDigest(belowEpoch ids.Epoch) uint64 {
 // CollectRevoked applies checkAccess to the records in scope and to the
 // pending ones. index is that of the snapshot behind checkAccess. It returns
 // every revoked circuit, and how many are new.
-func (t *Table) CollectRevoked(scope *Scope, index uint64, checkAccess AccessCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
+func (t *Table) CollectRevoked(scope *decision.Scope, index uint64, checkAccess AccessCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
 	if scope.IsEmpty() && t.pendingCount == 0 {
 		return nil, 0
 	}
 	for i := range t.records.count {
 		entry := t.records.at(i)
-		if entry.verdict == auth.Allowed && !scope.mayContain(entry) {
+		if entry.verdict == decision.Allowed && !scope.MayContain(entry.index, entry.identity, entry.host, entry.service) {
 			continue
 		}
 		egress := t.ingress
 		if hops := t.readHops(entry); len(hops) > 0 {
 			egress = hops[len(hops)-1]
 		}
-		wasRevoked := entry.verdict == auth.Revoked
-		if t.setVerdict(entry, checkAccess(entry.access(), egress)); entry.verdict == auth.Revoked {
+		wasRevoked := entry.verdict == decision.Revoked
+		if t.setVerdict(entry, checkAccess(entry.access(), egress)); entry.verdict == decision.Revoked {
 			revoked = append(revoked, &wirev1.CircuitEpoch{Sequence: entry.sequence, Epoch: uint64(entry.epoch)})
 			if !wasRevoked {
 				newCount++
@@ -189,17 +189,17 @@ func (t *Table) readHops(entry *record) []ids.Router {
 	return entry.hops[:entry.hopCount]
 }
 
-func (t *Table) setVerdict(entry *record, verdict auth.Verdict) {
-	if entry.verdict != auth.Allowed {
+func (t *Table) setVerdict(entry *record, verdict decision.Verdict) {
+	if entry.verdict != decision.Allowed {
 		t.pendingCount--
 	}
-	if entry.verdict = verdict; verdict != auth.Allowed {
+	if entry.verdict = verdict; verdict != decision.Allowed {
 		t.pendingCount++
 	}
 }
 
 func (t *Table) remove(entry *record) {
-	t.setVerdict(entry, auth.Allowed)
+	t.setVerdict(entry, decision.Allowed)
 	if entry.hopCount > inlineHopCount {
 		delete(t.longPaths, entry.sequence)
 	}

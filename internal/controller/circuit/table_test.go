@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -30,7 +30,7 @@ func TestTableMatchesModel(t *testing.T) {
 				router := random.Uint32()
 				path, info.Path = append(path, router), append(info.Path, ids.Router(router))
 			}
-			if err := table.Put(&Circuit{Sequence: sequence, Epoch: epoch, Access: auth.Access{Identity: info.Identity}, Path: path}, auth.Verdict(step%3)); err != nil {
+			if err := table.Put(&Circuit{Sequence: sequence, Epoch: epoch, Access: decision.Access{Client: decision.Party{ID: info.Identity}}, Path: path}, decision.Verdict(step%3)); err != nil {
 				t.Fatal(err)
 			}
 			if model[sequence].Epoch <= epoch {
@@ -83,7 +83,7 @@ func TestLiveBytesPerCircuit(t *testing.T) {
 	for i := range tables {
 		tables[i] = NewTable(1, 1)
 		for sequence := range uint64(100 + 2*i) {
-			if err := tables[i].Put(&Circuit{Sequence: sequence, Epoch: 1, Path: []uint32{1, 2, 3, 4}}, auth.Allowed); err != nil {
+			if err := tables[i].Put(&Circuit{Sequence: sequence, Epoch: 1, Path: []uint32{1, 2, 3, 4}}, decision.Allowed); err != nil {
 				t.Fatal(err)
 			}
 			circuitCount++

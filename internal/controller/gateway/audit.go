@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -41,7 +41,7 @@ func (g *Gateway) emitAudit(event AuditEvent) {
 }
 
 // auditDecision reports logins and denials. It does not retain service, which may alias a frame.
-func (g *Gateway) auditDecision(state *auth.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
+func (g *Gateway) auditDecision(state *decision.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
 	event := AuditEvent{Kind: AuditDenial, Operation: operationNames[kind], Router: routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
 	case code == 0 && kind == operationLogin:

@@ -7,8 +7,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -210,7 +210,7 @@ func TestAccessGrantedAndLostBetweenSweeps(t *testing.T) {
 	f.apply(store.Put(&apiv1.Identity{Name: "other", Attributes: []string{"other"}}))
 	after := f.gateway.authority.ReadState()
 	table := circuit.NewTable(ingressID, 1)
-	if err := table.Put(&circuit.Circuit{Access: auth.DecodeAccess(record.Access), Path: record.Path}, auth.Allowed); err != nil {
+	if err := table.Put(&circuit.Circuit{Access: decision.DecodeAccess(record.Access), Path: record.Path}, decision.Allowed); err != nil {
 		t.Fatal(err)
 	}
 	if revoked, _ := table.CollectRevoked(changes.takeScope(), after.Snapshot.Index(), f.gateway.newAccessCheck(&after, ingressID)); len(revoked) != 1 {

@@ -9,10 +9,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
-	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -34,7 +32,7 @@ const (
 type ingress struct {
 	id ids.Router
 
-	// A decision reads its auth.State and records its circuit under one hold of
+	// A decision reads its decision.State and records its circuit under one hold of
 	// mutex, so a sweep either sees the record or preceded that state.
 	mutex sync.Mutex
 	table *circuit.Table
@@ -55,12 +53,6 @@ type connection struct {
 	// controller was not ready, and lacked the state to check its key.
 	ingress  *ingress
 	reporter *routing.Reporter
-
-	// access is guarded by the mutex of ingress.
-	access auth.Ingress
-	// These two belong to the reader's goroutine. dialStatus was read when wire.ReadCount was dialReadCount.
-	dialStatus    lease.Status
-	dialReadCount uint64
 
 	dialLane, repairLane, loginLane, lookupLane, backgroundLane schedule.Lane
 
@@ -115,7 +107,6 @@ func (c *connection) acceptHello(transport *tls.Conn) (err error) {
 	}
 	g := c.gateway
 	c.id, c.metrics = ids.Router(c.peer.ID), g.metrics.selectShard(c.peer.ID)
-	c.access.ID = c.id
 	timeout := time.AfterFunc(wire.HandshakeTimeout, c.wire.Close)
 	_, payload, err := c.wire.ReadFrame()
 	if timeout.Stop(); err != nil {
@@ -205,16 +196,6 @@ func (c *connection) readMessages() error {
 		if frameType != wire.FrameMessage || c.ingress == nil && len(payload) > maxUnverifiedSize {
 			continue
 		}
-		var answered, mustQueue bool
-		if c.ingress != nil {
-			if answered, mustQueue = c.tryInlineDial(payload); answered {
-				continue
-			}
-		}
-		if !mustQueue {
-			// Any other message may block or take long.
-			c.wire.FlushReplies()
-		}
 		received := &request{conn: c, arrivedAt: c.wire.LastReceived()}
 		if err := received.message.UnmarshalVT(payload); err != nil {
 			return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)
@@ -236,7 +217,7 @@ func (c *connection) readMessages() error {
 		case *wirev1.RouterMessage_Time:
 			c.gateway.deliverTime(c, body.Time)
 		default:
-			received.submit(len(payload), mustQueue)
+			received.submit(len(payload))
 		}
 		if err != nil {
 			c.gateway.logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)

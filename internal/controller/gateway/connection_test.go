@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -18,7 +19,7 @@ import (
 
 func TestLocalPathImportsNeitherConsensusNorStorage(t *testing.T) {
 	dependencies := strings.Fields(string(must(exec.Command("go", "list", "-deps", ".").Output())))
-	if !slices.Contains(dependencies, "github.com/wirrin-logistics/holdfast/internal/controller/auth") {
+	if !slices.Contains(dependencies, "github.com/wirrin-logistics/holdfast/internal/controller/decision") {
 		t.Fatalf("dependencies = %v, expected the auth package among them", dependencies)
 	}
 	for _, dependency := range dependencies {
@@ -133,7 +134,7 @@ func TestViews(t *testing.T) {
 	if links := f.gateway.ListLinks(); len(links) != 5 || !links[0].Up {
 		t.Errorf("links = %+v, expected 5 that are up", links)
 	}
-	if explanation := f.gateway.ExplainRoute(deviceID, serviceID); explanation.Err != nil || len(explanation.Path) != 3 || explanation.OnlineCount != 1 {
+	if explanation := f.gateway.ExplainRoute([]ids.Router{ingressID}, serviceID); explanation.Err != nil || len(explanation.Path) != 3 || explanation.OnlineCount != 1 {
 		t.Errorf("explanation = %+v", explanation)
 	}
 	records := f.gateway.ListProvisionalRecords(10)
@@ -145,5 +146,5 @@ func TestViews(t *testing.T) {
 		t.Errorf("records = %v, expected none after the commit", records)
 	}
 	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "bind"))
-	f.expectError("explanation without a bind policy", f.gateway.ExplainRoute(deviceID, serviceID).Err, apierror.NoTerminator)
+	f.expectError("explanation without a bind policy", f.gateway.ExplainRoute([]ids.Router{ingressID}, serviceID).Err, apierror.NoTerminator)
 }

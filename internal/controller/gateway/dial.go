@@ -1,15 +1,13 @@
 package gateway
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
-	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -25,14 +23,12 @@ const (
 // dialBuffers holds what a dial would otherwise allocate. A reply that points
 // into it must be marshaled before it returns to the pool.
 type dialBuffers struct {
-	received borrowedDial
 	route    routing.Route
 	paths    [2]wirev1.Path
 	pathList [2]*wirev1.Path
 	reply    wirev1.DialReply
 	body     wirev1.ControllerMessage_Dial
 	message  wirev1.ControllerMessage
-	refusal  wirev1.ControllerMessage
 }
 
 var dialBufferPool = sync.Pool{New: func() any {
@@ -42,77 +38,11 @@ var dialBufferPool = sync.Pool{New: func() any {
 	return buffers
 }}
 
-// refusal is a prepared OVERLOADED reply.
-type refusal struct {
-	err  error
-	body wirev1.ControllerMessage_Error
-}
-
-// dialRefusals differ in their retry delays.
-var dialRefusals = func() (refusals [64]refusal) {
-	for i := range refusals {
-		refusals[i].err = schedule.NewOverloadError("the controller receives more dials than it can serve")
-		refusals[i].body.Error = apierror.ToProto(refusals[i].err)
-	}
-	return refusals
-}()
-
-// tryInlineDial answers payload on the reader's goroutine and without allocating,
-// if it is a plain dial that need not wait. Otherwise mustQueue says whether
-// payload has already been denied the inline path.
-func (c *connection) tryInlineDial(payload []byte) (answered, mustQueue bool) {
-	buffers := dialBufferPool.Get().(*dialBuffers)
-	defer dialBufferPool.Put(buffers)
-	received, arrivedAt := &buffers.received, c.wire.LastReceived()
-	if !received.decode(payload) || received.requestID == 0 {
-		return false, false
-	}
-	switch c.gateway.scheduler.AdmitDial(&c.dialLane, received.device.IdentityId, arrivedAt) {
-	case schedule.Enqueue:
-		return false, true
-	case schedule.RunInline:
-		c.answerDial(buffers, arrivedAt)
-	case schedule.Shed:
-		shed := &dialRefusals[rand.N(len(dialRefusals))]
-		buffers.refusal.RequestId, buffers.refusal.Body = received.requestID, &shed.body
-		_ = c.wire.SendReply(&buffers.refusal)
-		c.metrics.observe(operationDial, shed.err, arrivedAt)
-	}
-	return true, false
-}
-
-// answerDial serves buffers.received on the reader's goroutine.
-func (c *connection) answerDial(buffers *dialBuffers, arrivedAt clock.Instant) {
-	// The reply is queued under the mutex, for the reason given at runCircuitRequest.
-	c.ingress.mutex.Lock()
-	defer c.ingress.mutex.Unlock()
-	if c.ingress.conn != c {
-		return
-	}
-	// The boot clock costs a system call, so the dials that arrived together share one reading.
-	var state auth.State
-	if readCount := c.wire.ReadCount(); readCount == c.dialReadCount {
-		state = c.gateway.authority.ReadStateWithStatus(c.dialStatus)
-	} else {
-		state = c.gateway.authority.ReadState()
-		c.dialStatus, c.dialReadCount = state.Status, readCount
-	}
-	received, reply := &buffers.received, &buffers.message
-	reply.RequestId = received.requestID
-	err := c.openCircuit(&state, &received.request, buffers)
-	if err != nil {
-		reply = newErrorMessage(received.requestID, err)
-		c.gateway.auditDecision(&state, operationDial, &received.device, c.peer.Name, received.request.Service, err)
-	}
-	_ = c.wire.SendReply(reply)
-	c.metrics.observe(operationDial, err, arrivedAt)
-}
-
 // openCircuit authorizes, routes and records a new circuit, and fills in
 // buffers.message. The caller holds the ingress's mutex.
-func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest, buffers *dialBuffers) error {
+func (c *connection) openCircuit(state *decision.State, dial *wirev1.DialRequest, buffers *dialBuffers) error {
 	g := c.gateway
-	grant, err := g.authority.AuthorizeDial(state, &c.access, dial)
+	grant, err := g.authority.AuthorizeDial(state, c.id, dial)
 	if err != nil {
 		return err
 	}
@@ -130,12 +60,12 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest, bu
 	opened := circuit.Circuit{
 		Sequence: dial.Sequence,
 		Epoch:    ids.Epoch(dial.Epoch),
-		Access: auth.Access{
-			Index: state.Snapshot.Index(), KeyPrefix: grant.Identity.KeyPrefix(), Identity: grant.Identity.ID, Service: service, Host: route.Host,
+		Access: decision.Access{
+			Index: state.Snapshot.Index(), Client: decision.NewParty(&grant.Identity), Service: service, Host: decision.Party{ID: route.Host},
 		},
 		Path: route.Primary.Routers(),
 	}
-	if err := c.ingress.table.Put(&opened, auth.Allowed); err != nil {
+	if err := c.ingress.table.Put(&opened, decision.Allowed); err != nil {
 		return err
 	}
 	paths := buffers.pathList[:]
@@ -156,7 +86,7 @@ func (c *connection) openCircuit(state *auth.State, dial *wirev1.DialRequest, bu
 		Paths:              paths,
 		IdentityId:         uint32(grant.Identity.ID),
 		IdentityName:       grant.Identity.Name,
-		IdentityKeyPrefix:  opened.Access.KeyPrefix,
+		IdentityKeyPrefix:  opened.Access.Client.KeyPrefix,
 		ServiceId:          uint32(service),
 		HostId:             uint32(route.Host),
 		Binding:            uint64(route.Binding),

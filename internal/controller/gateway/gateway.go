@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -43,7 +43,7 @@ type Witness interface {
 type Options struct {
 	Credentials *pki.Credentials
 	Store       *store.Store
-	Lease       auth.Lease
+	Lease       decision.Lease
 	Witness     Witness
 	// Audit is called on the login and dial paths, and must not block.
 	Audit  func(AuditEvent)
@@ -60,7 +60,7 @@ type Gateway struct {
 	audit       func(AuditEvent)
 	logger      *slog.Logger
 
-	authority      *auth.Authority
+	authority      *decision.Authority
 	network        *routing.Network
 	scheduler      *schedule.Scheduler
 	httpsLanes     [httpsLaneCount]schedule.Lane
@@ -108,7 +108,7 @@ func New(options Options) *Gateway {
 		witness:     options.Witness,
 		audit:       options.Audit,
 		logger:      options.Logger,
-		authority:   auth.New(options.Credentials, options.Store, options.Lease),
+		authority:   decision.New(options.Credentials, options.Store, options.Lease),
 		network:     routing.NewNetwork(options.Credentials.ExchangeKey(), options.Credentials.ClusterID),
 		// One processor stays free to poll the network and to run consensus.
 		scheduler:      schedule.New(max(2, runtime.GOMAXPROCS(0)-1)),
@@ -156,6 +156,9 @@ func (g *Gateway) SetBlocks(identities []ids.Identity) {
 	g.authority.SetBlocks(identities)
 	g.sweepTrigger.signal()
 }
+
+// ReadState returns the input of one decision.
+func (g *Gateway) ReadState() decision.State { return g.authority.ReadState() }
 
 // IsBlocked reports whether the last SetBlocks listed id.
 func (g *Gateway) IsBlocked(id ids.Identity) bool {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -17,7 +17,7 @@ const httpsLaneCount = 64
 
 // Authenticate checks an identity's certificate against committed state and blocks.
 func (g *Gateway) Authenticate(peer pki.Peer) (store.Identity, error) {
-	device, err := auth.NewDevice(peer)
+	device, err := decision.NewDevice(peer)
 	if err != nil {
 		return store.Identity{}, err
 	}
@@ -32,24 +32,24 @@ func (g *Gateway) WaitForIndex(ctx context.Context, minIndex uint64) (*store.Sna
 
 // Login issues a session to the holder of a client certificate. idToken is for staff identities.
 func (g *Gateway) Login(ctx context.Context, peer pki.Peer, idToken string) (*wirev1.LoginReply, error) {
-	device, err := auth.NewDevice(peer)
+	device, err := decision.NewDevice(peer)
 	if err != nil {
 		return nil, err
 	}
-	return runScheduled(ctx, g, operationLogin, schedule.Login, device, func(state *auth.State) (*wirev1.LoginReply, error) {
+	return runScheduled(ctx, g, operationLogin, schedule.Login, device, func(state *decision.State) (*wirev1.LoginReply, error) {
 		return g.authority.LoginWithCertificate(state, device, idToken)
 	})
 }
 
 // Lookup returns the service view of the holder of a client certificate.
 func (g *Gateway) Lookup(ctx context.Context, peer pki.Peer, minIndex uint64, digest []byte) (*wirev1.LookupReply, error) {
-	device, err := auth.NewDevice(peer)
+	device, err := decision.NewDevice(peer)
 	if err != nil {
 		return nil, err
 	}
 	// The lookup reports STALE_REPLICA itself, after it has checked the lease.
 	_, _ = g.authority.WaitForIndex(ctx, minIndex)
-	return runScheduled(ctx, g, operationLookup, schedule.Lookup, device, func(state *auth.State) (*wirev1.LookupReply, error) {
+	return runScheduled(ctx, g, operationLookup, schedule.Lookup, device, func(state *decision.State) (*wirev1.LookupReply, error) {
 		return state.LookupWithCertificate(&wirev1.LookupRequest{Device: device, MinIndex: minIndex, Digest: digest})
 	})
 }
@@ -57,14 +57,14 @@ func (g *Gateway) Lookup(ctx context.Context, peer pki.Peer, minIndex uint64, di
 // Renew issues a new certificate for the key of an identity or a router.
 func (g *Gateway) Renew(ctx context.Context, peer pki.Peer) (*wirev1.RenewReply, error) {
 	// Any other role leaves device nil, and must then authenticate as a router.
-	device, _ := auth.NewDevice(peer)
-	return runScheduled(ctx, g, operationRenew, schedule.Background, device, func(state *auth.State) (*wirev1.RenewReply, error) {
+	device, _ := decision.NewDevice(peer)
+	return runScheduled(ctx, g, operationRenew, schedule.Background, device, func(state *decision.State) (*wirev1.RenewReply, error) {
 		return g.renewCertificate(state, peer, device)
 	})
 }
 
 // renewCertificate renews for device or, if that is nil, for router.
-func (g *Gateway) renewCertificate(state *auth.State, router pki.Peer, device *wirev1.Device) (*wirev1.RenewReply, error) {
+func (g *Gateway) renewCertificate(state *decision.State, router pki.Peer, device *wirev1.Device) (*wirev1.RenewReply, error) {
 	if device == nil {
 		return g.authority.RenewRouter(state, router)
 	}
@@ -82,7 +82,7 @@ func (c *call) Refuse(err error) { c.result <- err }
 
 // runScheduled subjects an HTTPS request to the same overload control as a router's.
 func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, class schedule.Class, device *wirev1.Device,
-	decide func(*auth.State) (*Reply, error)) (*Reply, error) {
+	decide func(*decision.State) (*Reply, error)) (*Reply, error) {
 	var reply *Reply
 	task := &call{result: make(chan error, 1), run: func() (err error) {
 		state := g.authority.ReadState()

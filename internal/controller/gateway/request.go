@@ -3,7 +3,7 @@ package gateway
 import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -37,7 +37,7 @@ func (r *repair) Run() {
 }
 
 // submit queues r. A repair is never shed, so a full lane blocks the reader instead.
-func (r *request) submit(size int, mustQueue bool) {
+func (r *request) submit(size int) {
 	c, scheduler := r.conn, r.conn.gateway.scheduler
 	lane, class, isRepair := &c.dialLane, schedule.Dial, false
 	switch body := r.message.Body.(type) {
@@ -72,7 +72,7 @@ func (r *request) submit(size int, mustQueue bool) {
 		task, class = &repair{r, class, size}, schedule.Dial
 	}
 	scheduler.Submit(lane, schedule.Request{
-		Task: task, Class: class, Required: isRepair, Cheap: !mustQueue && (class == schedule.Dial || class == schedule.Lookup),
+		Task: task, Class: class, Required: isRepair, Cheap: class == schedule.Dial,
 		Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
 	})
 }
@@ -165,7 +165,7 @@ func (r *request) answerLookup(lookup *wirev1.LookupRequest) {
 }
 
 // respond sends reply, or err if that is not nil.
-func (r *request) respond(state *auth.State, reply *wirev1.ControllerMessage, err error) {
+func (r *request) respond(state *decision.State, reply *wirev1.ControllerMessage, err error) {
 	if err == nil {
 		reply.RequestId = r.message.RequestId
 		r.conn.send(reply)
@@ -174,7 +174,7 @@ func (r *request) respond(state *auth.State, reply *wirev1.ControllerMessage, er
 }
 
 // finish sends err, if any, and accounts for r. state is nil if r was shed.
-func (r *request) finish(state *auth.State, err error) {
+func (r *request) finish(state *decision.State, err error) {
 	if err != nil {
 		r.sendError(err)
 	}

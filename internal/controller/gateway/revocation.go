@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -24,25 +24,30 @@ const (
 )
 
 // newAccessCheck judges circuits of ingress, which is 0 if unknown.
-func (g *Gateway) newAccessCheck(state *auth.State, ingress ids.Router) circuit.AccessCheck {
+func (g *Gateway) newAccessCheck(state *decision.State, ingress ids.Router) circuit.AccessCheck {
 	plan := g.readPlan(state.Snapshot)
-	return func(access auth.Access, egress ids.Router) auth.Verdict {
-		verdict := state.CheckAccess(&access, ingress, egress)
-		if verdict == auth.Allowed && access.Host == 0 && !plan.HostsService(egress, access.Service) {
-			return auth.Revoked
+	return func(access decision.Access, egress ids.Router) decision.Verdict {
+		access.Ingress = ingress
+		// A deleted egress loses its links. That is no denial, so its streams can resume elsewhere.
+		if state.Snapshot.Router(egress) != nil {
+			access.Egress = egress
+		}
+		verdict := state.Recheck(&access)
+		if verdict == decision.Allowed && access.Host.ID == 0 && !plan.HostsService(egress, access.Service) {
+			return decision.Revoked
 		}
 		return verdict
 	}
 }
 
-func (g *Gateway) revalidateAccesses(state *auth.State, egress ids.Router, revalidate *wirev1.RevalidateRequest) (*wirev1.RevalidateReply, error) {
+func (g *Gateway) revalidateAccesses(state *decision.State, egress ids.Router, revalidate *wirev1.RevalidateRequest) (*wirev1.RevalidateReply, error) {
 	if err := state.CheckLease(lease.Maintain); err != nil {
 		return nil, err
 	}
 	checkAccess := g.newAccessCheck(state, 0)
 	reply := &wirev1.RevalidateReply{Index: state.Snapshot.Index()}
 	for i, access := range revalidate.Accesses {
-		if checkAccess(auth.DecodeAccess(access), egress) == auth.Revoked {
+		if checkAccess(decision.DecodeAccess(access), egress) == decision.Revoked {
 			reply.Denied = append(reply.Denied, uint32(i))
 		}
 	}
@@ -51,15 +56,15 @@ func (g *Gateway) revalidateAccesses(state *auth.State, egress ids.Router, reval
 
 // changeTracker accumulates the scope of the next sweep. It is safe for concurrent use.
 type changeTracker struct {
-	authority *auth.Authority
+	authority *decision.Authority
 	// mutex is a leaf.
 	mutex    sync.Mutex
-	observed auth.State
-	scope    *circuit.Scope
+	observed decision.State
+	scope    *decision.Scope
 }
 
-func newChangeTracker(authority *auth.Authority) *changeTracker {
-	return &changeTracker{authority: authority, observed: authority.ReadState(), scope: &circuit.Scope{}}
+func newChangeTracker(authority *decision.Authority) *changeTracker {
+	return &changeTracker{authority: authority, observed: authority.ReadState(), scope: &decision.Scope{}}
 }
 
 // observeState adds the changes since the last call. The more snapshots it
@@ -68,17 +73,17 @@ func (t *changeTracker) observeState() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.authority.ReadState()
-	extendScope(t.scope, &t.observed, &current)
+	t.scope.AddChanges(&t.observed, &current)
 	t.observed = current
 }
 
 // takeScope returns the scope of every change since the last call.
-func (t *changeTracker) takeScope() *circuit.Scope {
+func (t *changeTracker) takeScope() *decision.Scope {
 	t.observeState()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	scope := t.scope
-	t.scope = &circuit.Scope{}
+	t.scope = &decision.Scope{}
 	return scope
 }
 
@@ -111,29 +116,7 @@ func (g *Gateway) runSweepLoop(changes *changeTracker) {
 	})
 }
 
-func extendScope(scope *circuit.Scope, previous, current *auth.State) {
-	revocations := current.Snapshot.RevocationsSince(previous.Snapshot)
-	if revocations.All {
-		scope.AddAll()
-	}
-	for _, id := range revocations.Identities {
-		scope.AddIdentity(id)
-	}
-	for _, id := range revocations.Services {
-		scope.AddService(id)
-	}
-	// Access that was granted and lost again between the two snapshots is in neither.
-	if current.Snapshot.AccessVersion() != previous.Snapshot.AccessVersion() {
-		scope.AddAuthorizedBetween(previous.Snapshot.Index(), current.Snapshot.Index())
-	}
-	if current.Blocks != previous.Blocks {
-		for id := range current.Blocks.All() {
-			scope.AddIdentity(id)
-		}
-	}
-}
-
-func (g *Gateway) sweepIngress(router *ingress, scope *circuit.Scope) (recordCount int) {
+func (g *Gateway) sweepIngress(router *ingress, scope *decision.Scope) (recordCount int) {
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
 	state := g.authority.ReadState()

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -58,7 +58,7 @@ func (g *Gateway) sendStatus(connections []*connection) {
 	}
 }
 
-func (g *Gateway) buildStatus(state *auth.State) *wirev1.ControllerMessage {
+func (g *Gateway) buildStatus(state *decision.State) *wirev1.ControllerMessage {
 	status := &wirev1.Status{
 		Incarnation:     uint64(g.incarnation),
 		Ready:           state.Status.Ready,

@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -12,7 +12,7 @@ import (
 // maxBatchLength bounds the circuits of one message, and so one turn of a worker.
 const maxBatchLength = 8192
 
-func checkBatch(state *auth.State, length int) error {
+func checkBatch(state *decision.State, length int) error {
 	if length > maxBatchLength {
 		return apierror.New(apierror.InvalidArgument, "the batch is too large: length=%d limit=%d", length, maxBatchLength)
 	}
@@ -20,7 +20,7 @@ func checkBatch(state *auth.State, length int) error {
 }
 
 // adoptCircuits records delegated circuits. The caller holds the ingress's mutex.
-func (c *connection) adoptCircuits(state *auth.State, delegate *wirev1.DelegateRequest) (*wirev1.DelegateReply, error) {
+func (c *connection) adoptCircuits(state *decision.State, delegate *wirev1.DelegateRequest) (*wirev1.DelegateReply, error) {
 	if err := checkBatch(state, len(delegate.Circuits)); err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (c *connection) adoptCircuits(state *auth.State, delegate *wirev1.DelegateR
 }
 
 // rerouteCircuits adopts circuits and returns new paths for them. The caller holds the ingress's mutex.
-func (c *connection) rerouteCircuits(state *auth.State, reroute *wirev1.RerouteRequest) (*wirev1.RerouteReply, error) {
+func (c *connection) rerouteCircuits(state *decision.State, reroute *wirev1.RerouteRequest) (*wirev1.RerouteReply, error) {
 	if err := checkBatch(state, len(reroute.Circuits)); err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (c *connection) rerouteCircuits(state *auth.State, reroute *wirev1.RerouteR
 }
 
 // sealRerouteTicket returns nil if there is no new path.
-func (c *connection) sealRerouteTicket(state *auth.State, entry *wirev1.Reroute, avoidLinks []*wirev1.Link) []byte {
+func (c *connection) sealRerouteTicket(state *decision.State, entry *wirev1.Reroute, avoidLinks []*wirev1.Link) []byte {
 	g, current := c.gateway, entry.Circuit.Path
 	primary, backup := g.network.Reroute(current, entry.KeepPath, avoidLinks)
 	var paths []*wirev1.Path
@@ -93,14 +93,14 @@ func (c *connection) sealRerouteTicket(state *auth.State, entry *wirev1.Reroute,
 // adoption authorizes and records one batch of circuits.
 type adoption struct {
 	conn        *connection
-	state       *auth.State
+	state       *decision.State
 	checkAccess circuit.AccessCheck
 	// initialLength is the size of the table before the batch.
 	initialLength int
 	revoked       []*wirev1.CircuitEpoch
 }
 
-func (c *connection) startAdoption(state *auth.State) adoption {
+func (c *connection) startAdoption(state *decision.State) adoption {
 	return adoption{conn: c, state: state, checkAccess: c.gateway.newAccessCheck(state, c.id), initialLength: c.ingress.table.Len()}
 }
 
@@ -108,18 +108,18 @@ func (a *adoption) adoptCircuit(delegated *wirev1.CircuitRecord) (authorized boo
 	if err := circuit.CheckPath(a.conn.id, delegated.GetPath()); err != nil {
 		return false, err
 	}
-	adopted := circuit.Circuit{Sequence: delegated.Sequence, Epoch: ids.Epoch(delegated.Epoch), Access: auth.DecodeAccess(delegated.Access), Path: delegated.Path}
-	if adopted.Access.Identity == 0 {
+	adopted := circuit.Circuit{Sequence: delegated.Sequence, Epoch: ids.Epoch(delegated.Epoch), Access: decision.DecodeAccess(delegated.Access), Path: delegated.Path}
+	if adopted.Access.Client.ID == 0 {
 		return false, apierror.New(apierror.InvalidArgument, "the circuit with sequence=%d has no identity_id", adopted.Sequence)
 	}
 	verdict := a.checkAccess(adopted.Access, ids.Router(adopted.Path[len(adopted.Path)-1]))
-	if verdict == auth.Revoked {
+	if verdict == decision.Revoked {
 		a.revoked = append(a.revoked, &wirev1.CircuitEpoch{Sequence: delegated.Sequence, Epoch: delegated.Epoch})
 	} else {
 		// The next sweep must know which snapshot last allowed the circuit.
 		adopted.Access.Index = max(adopted.Access.Index, a.state.Snapshot.Index())
 	}
-	return verdict != auth.Revoked, a.conn.ingress.table.Put(&adopted, verdict)
+	return verdict != decision.Revoked, a.conn.ingress.table.Put(&adopted, verdict)
 }
 
 // finish accounts for the batch, and returns nil if it revoked nothing.

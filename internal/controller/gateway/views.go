@@ -77,8 +77,8 @@ type RouteExplanation struct {
 	Err error
 }
 
-// ExplainRoute checks neither the dial policy nor the lease.
-func (g *Gateway) ExplainRoute(identity ids.Identity, service ids.Service) RouteExplanation {
+// ExplainRoute looks for a path to service from routers. It checks neither the dial policy nor the lease.
+func (g *Gateway) ExplainRoute(routers []ids.Router, service ids.Service) RouteExplanation {
 	state := g.authority.ReadState()
 	explanation := RouteExplanation{Err: apierror.New(apierror.Unavailable, "no router that the identity may use is online")}
 	for _, status := range g.network.ListTerminators(&state, service) {
@@ -86,8 +86,12 @@ func (g *Gateway) ExplainRoute(identity ids.Identity, service ids.Service) Route
 			explanation.OnlineCount++
 		}
 	}
+	usable := make(map[ids.Router]bool, len(routers))
+	for _, id := range routers {
+		usable[id] = true
+	}
 	for _, router := range g.network.ListRouters() {
-		if !router.Alive || !state.Snapshot.CanUseRouter(identity, router.ID) {
+		if !router.Alive || !usable[router.ID] {
 			continue
 		}
 		if explanation.RouterCount++; explanation.Err == nil || explanation.RouterCount > maxExplainedRouterCount {

@@ -133,7 +133,7 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 func (e emitter) emitGateway(stats gateway.Stats) {
 	e.emit("routers_connected", "Routers with a control connection.", float64(stats.ConnectedRouters), nil)
 	e.emit("circuits", "Circuits that the controller owns.", float64(stats.Circuits), nil)
-	e.emit("cached_sessions", "Verified session tokens in the cache.", float64(stats.CachedTokens), nil)
+	e.emit("cached_sessions", "Identities with a verified session token in the cache.", float64(stats.CachedTokens), nil)
 	e.emit("queued_requests", "Router requests that wait for a worker.", float64(stats.QueuedRequests), nil)
 	e.emit("circuits_delegated_total", "Circuits taken over or reconciled.", float64(stats.DelegatedCircuits), nil)
 	e.emit("circuits_rerouted_total", "Circuits given a new path.", float64(stats.ReroutedCircuits), nil)

@@ -2,12 +2,13 @@ package policy
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
 )
 
-// bitset is an immutable sparse set of policy IDs: its nonzero words, sorted by index.
+// bitset is an immutable sparse set of IDs: its nonzero words, sorted by index.
 type bitset []word
 
 type word struct {
@@ -17,7 +18,7 @@ type word struct {
 
 func newWord(id uint32) word { return word{id / 64, 1 << (id % 64)} }
 
-// ids yields the policy IDs in w.
+// ids yields the IDs in w.
 func (w word) ids() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for remaining := w.bits; remaining != 0; remaining &= remaining - 1 {
@@ -92,4 +93,37 @@ func (s bitset) list() (ids []uint32) {
 		ids = slices.AppendSeq(ids, next.ids())
 	}
 	return ids
+}
+
+// appendID adds id to the input of mergeWords. Ascending IDs share their words.
+func appendID(words []word, id uint32) []word {
+	added := newWord(id)
+	if last := len(words) - 1; last >= 0 && words[last].index == added.index {
+		words[last].bits |= added.bits
+		return words
+	}
+	return append(words, added)
+}
+
+// subtract returns a copy of s without the members of other.
+func (s bitset) subtract(other bitset) (remaining bitset) {
+	for _, next := range s {
+		if offset, found := slices.BinarySearchFunc(other, next, compareWords); found {
+			next.bits &^= other[offset].bits
+		}
+		if next.bits != 0 {
+			remaining = append(remaining, next)
+		}
+	}
+	return remaining
+}
+
+const encodedWordSize = 12
+
+// appendEncoded appends bytes that identify s.
+func (s bitset) appendEncoded(buffer []byte) []byte {
+	for _, next := range s {
+		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(buffer, next.index), next.bits)
+	}
+	return buffer
 }

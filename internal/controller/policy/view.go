@@ -2,8 +2,8 @@ package policy
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
-	"iter"
+	"slices"
+	"strings"
 	"sync"
 
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -19,109 +19,91 @@ const (
 
 // View lists the services that an identity may dial. It is shared and immutable.
 type View struct {
+	// ServiceIDs is in ascending order.
+	ServiceIDs []uint32
 	// Encoded is a wirev1.ServiceView.
 	Encoded []byte
 	// Digest depends on Encoded alone, so it is equal on all controllers.
 	Digest []byte
+	// services holds the version of each of ServiceIDs that Encoded describes.
+	services []*apiv1.Service
 }
 
-// ServiceLister yields services in name order.
-type ServiceLister interface {
-	Services() iter.Seq[*apiv1.Service]
-}
-
-// ViewCache builds views on demand. It is safe for concurrent use, and all calls
-// must pass the same rules and services.
-type ViewCache struct {
-	catalogOnce sync.Once
-	catalog     []catalogEntry
-
-	mutex sync.RWMutex
-	// byRules is keyed by an identity's dial rules. bySelection is keyed by a bitmap
-	// over catalog, so that different rules with equal effect share a view.
-	byRules, bySelection map[string]*View
-	byteCount            int
-}
-
-type catalogEntry struct {
-	rules bitset
-	// A ServiceView of this service alone. Concatenation merges protobuf messages.
-	encoded []byte
-}
-
-// View returns the view of identity.
-func (c *ViewCache) View(index *Index, services ServiceLister, identity Entity) *View {
+// View returns the view of identity. All calls on one Catalog must pass the same rules.
+func (c *Catalog) View(index *Index, identity Entity) *View {
 	var wordBuffer [64]word
-	var keyBuffer [12 * len(wordBuffer)]byte
+	var keyBuffer [encodedWordSize * len(wordBuffer)]byte
 	rules := index.matchRules(wordBuffer[:], apiv1.Action_ACTION_DIAL, IdentitySide, identity)
-	key := keyBuffer[:0]
-	for _, next := range rules {
-		key = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(key, next.index), next.bits)
-	}
-	c.mutex.RLock()
-	view := c.byRules[string(key)]
-	c.mutex.RUnlock()
-	if view != nil {
+	rulesKey := rules.appendEncoded(keyBuffer[:0])
+	if view := c.byRules.get(rulesKey); view != nil {
 		return view
 	}
-	c.catalogOnce.Do(func() { c.buildCatalog(index, services) })
-	return c.addView(string(key), c.selectServices(rules))
-}
-
-func (c *ViewCache) buildCatalog(index *Index, services ServiceLister) {
-	for service := range services.Services() {
-		rules := index.matchRules(nil, apiv1.Action_ACTION_DIAL, TargetSide, Entity{service.Id, service.Attributes})
-		if len(rules) == 0 {
-			continue
-		}
-		view := wirev1.ServiceView{Services: []*wirev1.ServiceEntry{{Name: service.Name, Attributes: service.Attributes}}}
-		encoded, _ := view.MarshalVT() // The generated encoder has no failure case.
-		c.catalog = append(c.catalog, catalogEntry{rules, encoded})
+	var words []word
+	for _, id := range rules.list() {
+		words = c.appendSelected(words, &index.Rule(id).Targets)
 	}
-}
-
-func (c *ViewCache) selectServices(rules bitset) string {
-	selection := make([]byte, (len(c.catalog)+7)/8)
-	for offset := range c.catalog {
-		for range c.catalog[offset].rules.intersect(rules) {
-			selection[offset/8] |= 1 << (offset % 8)
-			break
-		}
+	selection := mergeWords(words)
+	selectionKey := selection.appendEncoded(nil)
+	view := c.bySelection.get(selectionKey)
+	if view == nil || slices.ContainsFunc(view.services, c.isOutdated) {
+		view = c.encodeView(selection.list())
+		c.bySelection.put(selectionKey, view)
 	}
-	return string(selection)
+	c.byRules.put(rulesKey, view)
+	return view
 }
 
-func (c *ViewCache) encodeView(selection string) *View {
-	var encoded []byte
-	for offset := range c.catalog {
-		if selection[offset/8]&(1<<(offset%8)) != 0 {
-			encoded = append(encoded, c.catalog[offset].encoded...)
-		}
+func (c *Catalog) isOutdated(service *apiv1.Service) bool {
+	return c.services.Get(service.Id) != service
+}
+
+func (c *Catalog) encodeView(serviceIDs []uint32) *View {
+	view := &View{ServiceIDs: serviceIDs, services: make([]*apiv1.Service, len(serviceIDs))}
+	message := wirev1.ServiceView{Services: make([]*wirev1.ServiceEntry, len(serviceIDs))}
+	for i, id := range serviceIDs {
+		view.services[i] = c.services.Get(id)
+		message.Services[i] = newServiceEntry(view.services[i])
 	}
-	digest := sha256.Sum256(encoded)
-	return &View{Encoded: encoded, Digest: digest[:digestSize:digestSize]}
+	slices.SortFunc(message.Services, func(a, b *wirev1.ServiceEntry) int { return strings.Compare(a.Name, b.Name) })
+	view.Encoded, _ = message.MarshalVT() // The generated encoder has no failure case.
+	digest := sha256.Sum256(view.Encoded)
+	view.Digest = digest[:digestSize:digestSize]
+	return view
 }
 
-func (c *ViewCache) addView(rulesKey, selection string) *View {
+func newServiceEntry(service *apiv1.Service) *wirev1.ServiceEntry {
+	return &wirev1.ServiceEntry{Name: service.Name, Attributes: service.Attributes}
+}
+
+// viewCache is safe for concurrent use. Its zero value is empty.
+type viewCache struct {
+	// mutex is a leaf.
+	mutex sync.RWMutex
+	byKey map[string]*View
+	// counted holds the views that byteCount includes.
+	counted   map[*View]bool
+	byteCount int
+}
+
+func (c *viewCache) get(key []byte) *View {
 	c.mutex.RLock()
-	view := c.bySelection[selection]
-	c.mutex.RUnlock()
-	if view == nil {
-		view = c.encodeView(selection)
-	}
+	defer c.mutex.RUnlock()
+	return c.byKey[string(key)]
+}
 
+func (c *viewCache) put(key []byte, view *View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.byRules == nil || c.byteCount > maxCacheBytes {
-		c.byRules, c.bySelection, c.byteCount = map[string]*View{}, map[string]*View{}, 0
+	if c.byKey == nil || c.byteCount > maxCacheBytes {
+		c.byKey = map[string]*View{}
+		c.counted = map[*View]bool{}
+		c.byteCount = 0
 	}
-	if existing := c.bySelection[selection]; existing != nil {
-		view = existing
-	} else {
-		c.bySelection[selection] = view
-		c.byteCount += len(selection) + cap(view.Encoded) + cacheEntryOverhead
+	c.byKey[string(key)] = view
+	c.byteCount += len(key) + cacheEntryOverhead
+	if !c.counted[view] {
+		const bytesPerService = 12
+		c.counted[view] = true
+		c.byteCount += len(view.Encoded) + bytesPerService*len(view.services)
 	}
-	c.byRules[rulesKey] = view
-	c.byteCount += len(rulesKey) + cacheEntryOverhead
-	return view
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -24,7 +24,7 @@ type Route struct {
 }
 
 type routeSearch struct {
-	state         *auth.State
+	state         *decision.State
 	finder        pathFinder
 	avoidLinks    []*wirev1.Link
 	avoidEgresses []uint32
@@ -58,16 +58,16 @@ func (o *origin) refresh(layout *graph, id ids.Router) {
 
 // FindRoute chooses a terminator of service by precedence, nearness and load,
 // and the paths to it. It uses request only for its binding and its hints.
-func (n *Network) FindRoute(state *auth.State, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
+func (n *Network) FindRoute(state *decision.State, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
 	return n.findRoute(state, &origin{}, ingressID, service, request)
 }
 
 // FindRoute is Network.FindRoute from r's router, with fewer cache misses. Calls must not overlap.
-func (r *Reporter) FindRoute(state *auth.State, service ids.Service, request *wirev1.DialRequest) (Route, error) {
+func (r *Reporter) FindRoute(state *decision.State, service ids.Service, request *wirev1.DialRequest) (Route, error) {
 	return r.network.findRoute(state, &r.origin, r.router.id, service, request)
 }
 
-func (n *Network) findRoute(state *auth.State, from *origin, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
+func (n *Network) findRoute(state *decision.State, from *origin, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
 	layout := n.graph.Load()
 	from.refresh(layout, ingressID)
 	search := routeSearch{

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -96,7 +96,7 @@ func (n *testNetwork) bindHost(id uint32) {
 }
 
 func (n *testNetwork) findRoute(ingress uint32, request *wirev1.DialRequest) (Route, error) {
-	return n.reporters[ingress].FindRoute(&auth.State{Snapshot: n.store.Current(), Blocks: &auth.Blocks{}}, testService, request)
+	return n.reporters[ingress].FindRoute(&decision.State{Snapshot: n.store.Current(), Blocks: &decision.Blocks{}}, testService, request)
 }
 
 func (n *testNetwork) expectEgress(description string, ingress uint32, request *wirev1.DialRequest, expected ids.Router) {
@@ -233,7 +233,7 @@ func TestLinkAndRouterPresence(t *testing.T) {
 	n.reporters[3].Disconnect()
 	expectError("only a neighbor reaches the egress", nil)
 	n.reportLink(1, &wirev1.LinkState{PeerId: 3})
-	if expectError("nobody reaches the egress", apierror.NoTerminator); len(n.ListTerminators(&auth.State{Snapshot: n.store.Current(), Blocks: &auth.Blocks{}}, 0)) != 1 {
+	if expectError("nobody reaches the egress", apierror.NoTerminator); len(n.ListTerminators(&decision.State{Snapshot: n.store.Current(), Blocks: &decision.Blocks{}}, 0)) != 1 {
 		t.Error("the offline terminator is not listed")
 	}
 	n.reportLink(1, up)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -48,24 +48,17 @@ type candidate struct {
 	node *node
 	// state is that of node.
 	state *routerState
-	// allowedIndex is the last log index at which policy was found to allow the host. It is accessed atomically.
-	allowedIndex uint64
 }
 
-// isAllowed evaluates policy only after a change that may have revoked access.
-func (c *candidate) isAllowed(state *auth.State) bool {
-	if c.host == 0 {
-		return true
+// isAllowed reports whether state lets t serve.
+func (t *terminator) isAllowed(state *decision.State) bool {
+	access := decision.Access{Service: t.service, Egress: t.router, Host: decision.Party{ID: t.host, KeyPrefix: t.hostKeyPrefix}}
+	if t.host == 0 {
+		if access.Terminator = state.Snapshot.Terminator(t.instance).GetId(); access.Terminator == 0 {
+			return false
+		}
 	}
-	index, allowedIndex := state.Snapshot.Index(), atomic.LoadUint64(&c.allowedIndex)
-	if allowedIndex != 0 && state.Snapshot.AccessVersion() <= allowedIndex && allowedIndex <= index {
-		return !state.Blocks.Contains(c.host)
-	}
-	allowed := state.CanHost(c.host, c.hostKeyPrefix, c.service, c.router)
-	if allowed {
-		atomic.StoreUint64(&c.allowedIndex, index)
-	}
-	return allowed
+	return state.Allows(&access)
 }
 
 // priority orders terminators. The least comes first.

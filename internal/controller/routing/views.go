@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -92,7 +92,7 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 }
 
 // ListTerminators describes the terminators of service, or of every service if it is 0, in no particular order.
-func (n *Network) ListTerminators(state *auth.State, service ids.Service) []TerminatorStatus {
+func (n *Network) ListTerminators(state *decision.State, service ids.Service) []TerminatorStatus {
 	var announced []*terminator
 	n.mutex.Lock()
 	if service == 0 {
@@ -112,12 +112,8 @@ func (n *Network) ListTerminators(state *auth.State, service ids.Service) []Term
 			Service: member.service, Host: member.host, Router: member.router, Instance: member.instance, Binding: member.binding,
 			Online: router != nil && router.state.reachability.Load().alive,
 		}
-		if member.host == 0 {
-			_, statuses[i].Allowed = readSettings(state.Snapshot, member)
-			continue
-		}
-		statuses[i].Allowed = state.CanHost(member.host, member.hostKeyPrefix, member.service, member.router)
-		statuses[i].Provisional = !state.Snapshot.HasTerminatorRecord(member.service, member.host, member.router, member.instance)
+		statuses[i].Allowed = member.isAllowed(state)
+		statuses[i].Provisional = member.host != 0 && !state.Snapshot.HasTerminatorRecord(member.service, member.host, member.router, member.instance)
 	}
 	return statuses
 }

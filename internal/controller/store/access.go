@@ -30,12 +30,10 @@ func (s *Snapshot) allows(action apiv1.Action, identityID, targetID uint32) bool
 	return isActive && target.ID != 0 && s.rules.Allows(action, identity, target)
 }
 
-// FindAudience returns identities that may perform action on targetID unless they are blocked.
-func (s *Snapshot) FindAudience(action apiv1.Action, targetID uint32) policy.Audience {
-	if target := s.findEntity(getTargetKind(action), targetID); target.ID != 0 {
-		return s.rules.FindAudience(action, target)
-	}
-	return policy.Audience{}
+// HostsTerminator reports whether the terminator with the given ID is configured for router and service.
+func (s *Snapshot) HostsTerminator(router ids.Router, service ids.Service, id uint32) bool {
+	terminator := s.terminators.rows.Get(id)
+	return terminator != nil && terminator.RouterId == uint32(router) && terminator.ServiceId == uint32(service)
 }
 
 // View returns the services that identity may dial, or nil if it is absent or blocked.
@@ -44,7 +42,7 @@ func (s *Snapshot) View(identity ids.Identity) *policy.View {
 	if !isActive {
 		return nil
 	}
-	return s.views.View(&s.rules, s, entity)
+	return s.catalog.View(&s.rules, entity)
 }
 
 func getTargetKind(action apiv1.Action) apiv1.Kind {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -144,7 +143,7 @@ func benchmarkReads(b *testing.B, snapshot *Snapshot, random *rand.Rand) {
 	b.Run("First1000ViewsAfterEdit", func(b *testing.B) {
 		for b.Loop() {
 			edited := *snapshot
-			edited.views = &policy.ViewCache{}
+			edited.catalog = edited.catalog.Update(edited.services.rows)
 			for range 1000 {
 				edited.View(drawIdentity())
 			}

@@ -96,9 +96,6 @@ func checkAgainstModel(t *testing.T, snapshot *Snapshot) map[permission]bool {
 				if snapshot.allows(action, identity.GetId(), target.GetId()) != expected {
 					t.Fatalf("index=%d: %v of %v on %v: expected %t under %v", snapshot.Index(), action, identity, target, expected, policies)
 				}
-				if audience := snapshot.FindAudience(action, target.GetId()); !isBlocked && !expected && audience.Includes(identity.GetAttributes()) {
-					t.Fatalf("index=%d: %v of %v on %v is denied, but audience=%v includes it", snapshot.Index(), action, identity, target, audience)
-				}
 				if expected {
 					allowed[permission{action, identity.GetId(), target.GetId()}] = true
 				}

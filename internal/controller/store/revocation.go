@@ -37,7 +37,8 @@ func (s *Snapshot) RevocationsSince(old *Snapshot) (revocations Revocations) {
 		}
 	}
 	for before := range old.services.rows.NotSharedWith(&s.services.rows) {
-		if after := s.services.rows.Get(before.Id); after == nil || !policy.ContainsAll(after.Attributes, before.Attributes) {
+		if after := s.services.rows.Get(before.Id); after == nil || !policy.ContainsAll(after.Attributes, before.Attributes) ||
+			after.CloseOnSessionExpiry && !before.CloseOnSessionExpiry {
 			revocations.Services = append(revocations.Services, ids.Service(before.Id))
 		}
 	}
@@ -90,6 +91,7 @@ func (r *Revocations) addIdentities(old, current *identityTable) {
 			_, after := current.findRow(id)
 			if after == nil || after.has(flagBlocked) && !before.has(flagBlocked) ||
 				before.has(flagEnrolled) && after.keyIndex != before.keyIndex ||
+				current.staff.Get(id) != nil && old.staff.Get(id) == nil ||
 				!policy.ContainsAll(current.attributes.findAttributes(after.attributeSet), old.attributes.findAttributes(before.attributeSet)) {
 				r.Identities = append(r.Identities, ids.Identity(id))
 			}

@@ -42,12 +42,12 @@ type Snapshot struct {
 
 	// rules mirrors policies.
 	rules policy.Index
-	// views is shared by the snapshots that have the same services and policies.
-	views *policy.ViewCache
+	// catalog is shared by the snapshots that have the same services and policies.
+	catalog *policy.Catalog
 }
 
 // Empty returns the snapshot at index 0.
-func Empty() *Snapshot { return &Snapshot{views: &policy.ViewCache{}} }
+func Empty() *Snapshot { return &Snapshot{catalog: policy.NewCatalog()} }
 
 // findTable requires a known kind.
 func (s *Snapshot) findTable(kind apiv1.Kind) objectTable {

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -184,7 +183,7 @@ func (e *edit) recordChanges() {
 		}
 	}
 	if e.versions[apiv1.Kind_KIND_SERVICE] == e.index || e.versions[apiv1.Kind_KIND_POLICY] == e.index {
-		e.views = &policy.ViewCache{}
+		e.catalog = e.catalog.Update(e.services.rows)
 	}
 	if !e.RevocationsSince(e.base).IsEmpty() {
 		e.accessVersion = e.index

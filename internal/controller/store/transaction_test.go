@@ -267,26 +267,6 @@ func TestAssertionsGateTheTransaction(t *testing.T) {
 	f.expectRefusal(withAssertion(Put(), false, selectAny("misspelled"), "wms"), apierror.InvalidArgument, "checks nothing")
 }
 
-func TestExplainNamesTheMissingCondition(t *testing.T) {
-	f := newWarehouse(t)
-	expectExplanation := func(identity, service, missing, text string) {
-		t.Helper()
-		if explanation := f.Explain(identity, service); explanation.Missing != missing || !strings.Contains(explanation.Reason, text) {
-			t.Errorf("Explain(%q, %q) = %+v, expected missing=%q with %q", identity, service, explanation, missing, text)
-		}
-	}
-	expectExplanation("scanner", "wms", "", `policy "dial-warehouse"`)
-	expectExplanation("nobody", "wms", "identity", "nobody")
-	expectExplanation("scanner", "nothing", "service", "nothing")
-	expectExplanation("scanner", "payroll", "policy", "selected by [dial-warehouse]")
-	f.apply(Put(&apiv1.Identity{Name: "new", Attributes: []string{"scanner"}}))
-	expectExplanation("new", "wms", "enrollment", "not enrolled")
-	f.apply(newDelete(policyKind, "routers"))
-	expectExplanation("scanner", "wms", "router", "use_router")
-	f.apply(newBlock(1, &apiv1.SetFlag{Name: "scanner", Value: true}))
-	expectExplanation("scanner", "wms", "block", "blocked")
-}
-
 func TestRevocationsAreNarrow(t *testing.T) {
 	base := newWarehouse(t).Snapshot
 	for name, testCase := range map[string]struct {

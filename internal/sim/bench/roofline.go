@@ -2,7 +2,6 @@ package bench
 
 import (
 	"bufio"
-	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -13,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/wirrin-logistics/holdfast/internal/hugepage"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -41,7 +39,6 @@ func startRoofline(config nodeconfig.Controller, kind string, circuitCount int) 
 		return err
 	}
 	// Like a controller, it runs on small pages if this fails.
-	go func() { _ = hugepage.AdviseHeap(context.Background()) }()
 	go wire.ServeTLS(listener, credentials.ServerTLS(wire.ProtocolControl), func(conn *tls.Conn) {
 		defer conn.Close()
 		if kind == kindLogin {

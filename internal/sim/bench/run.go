@@ -8,8 +8,6 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
-
-	"github.com/wirrin-logistics/holdfast/internal/hugepage"
 )
 
 const (
@@ -44,7 +42,6 @@ func runBenchmark(ctx context.Context, settings *options, run func(*benchmark, c
 	}
 	b.result.CPUs = len(b.serverCPUs)
 	debug.SetGCPercent(generatorGCPercent)
-	go func() { _ = hugepage.AdviseHeap(ctx) }()
 	if b.directory, err = os.MkdirTemp("", "holdfast-bench-"); err != nil {
 		return nil, err
 	}

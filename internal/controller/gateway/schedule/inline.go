@@ -22,9 +22,8 @@ const (
 
 // laneUsage counts a lane's cheap tasks in one inlinePeriod.
 type laneUsage struct {
-	periodEnd                  clock.Instant
-	inlineCount, overflowCount int32
-	identityCounts             [16]uint16
+	periodEnd   clock.Instant
+	inlineCount int32
 }
 
 func (u *laneUsage) refresh(now clock.Instant) *laneUsage {

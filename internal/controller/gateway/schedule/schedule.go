@@ -126,7 +126,6 @@ type Scheduler struct {
 	_            [64]byte // Keeps inlineBudget out of the cache line of mutex.
 	// previousPollDelay belongs to the poll probe.
 	previousPollDelay time.Duration
-	overflow          overflowLimiter
 
 	// mutex is a leaf: no Task method runs under it.
 	mutex         sync.Mutex
@@ -143,7 +142,6 @@ type Scheduler struct {
 func New(workerCount int) *Scheduler {
 	s := newScheduler(clock.ReadProcessClock)
 	s.idleBulkCount = max(1, workerCount/2)
-	s.overflow.interval = time.Second / time.Duration(overflowRatePerWorker*workerCount)
 	s.startPollProbe()
 	for range workerCount {
 		s.workers.Go(s.runWorker)

@@ -195,31 +195,3 @@ func TestBulkWorkLeavesWorkersFree(t *testing.T) {
 		t.Error("both workers ran bulk tasks")
 	}
 }
-
-func TestDialAdmissionIsolatesNoisySources(t *testing.T) {
-	scheduler := newScheduler(nil)
-	scheduler.overflow.interval = time.Second / overflowRatePerWorker
-	scheduler.inlineBudget.Store(maxInlineBudget)
-	var noisyLane, quietLane Lane
-	var now clock.Instant
-	const floodCount, duration = 100_000, 5 * time.Second
-	counts := map[Admission]int{}
-	for ; now < clock.Instant(duration); now = now.Add(duration / floodCount) {
-		for range 5 {
-			counts[scheduler.AdmitDial(&noisyLane, 1, now)]++
-		}
-		if now.Sub(0)%time.Millisecond == 0 && scheduler.AdmitDial(&noisyLane, 2, now) != RunInline {
-			t.Fatalf("at %s, a quiet identity lost the inline path to a noisy one", now.Sub(0))
-		}
-	}
-	maxQueuedCount := int((duration + overflowBurst) / scheduler.overflow.interval)
-	if counts[RunInline] == 0 || counts[Shed] == 0 || counts[Enqueue] > maxQueuedCount || counts[Enqueue] < maxQueuedCount/2 {
-		t.Errorf("counts = %v, expected each admission, and about %d queued", counts, maxQueuedCount)
-	}
-	scheduler.inlineBudget.Store(0)
-	for range maxLaneOverflow {
-		if admission := scheduler.AdmitDial(&quietLane, 3, now); admission != Enqueue {
-			t.Fatalf("without an inline budget, a quiet router has admission=%d, expected %d", admission, Enqueue)
-		}
-	}
-}

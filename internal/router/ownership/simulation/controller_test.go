@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/auth"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -41,14 +41,14 @@ func (c *controller) getIndex() uint64 {
 	return c.index
 }
 
-func (c *controller) checkAccess(access auth.Access, _ ids.Router) auth.Verdict {
-	switch revokedAt := c.transfers[access.Identity].revokedIndex; {
+func (c *controller) checkAccess(access decision.Access, _ ids.Router) decision.Verdict {
+	switch revokedAt := c.transfers[access.Client.ID].revokedIndex; {
 	case c.getIndex() < access.Index:
-		return auth.Deferred
+		return decision.Deferred
 	case revokedAt != 0 && c.getIndex() >= revokedAt:
-		return auth.Revoked
+		return decision.Revoked
 	}
-	return auth.Allowed
+	return decision.Allowed
 }
 
 func (c *controller) acceptSession(accepted *session) {
@@ -67,7 +67,7 @@ func (c *controller) sweep() {
 	if c.stopCount > 0 || c.index == 1 {
 		return
 	}
-	var scope circuit.Scope
+	var scope decision.Scope
 	scope.AddAll()
 	for _, id := range edgeIDs {
 		if view := c.peers[id]; view != nil {
@@ -121,19 +121,19 @@ func newErrorMessage(code apierror.Code) *wirev1.ControllerMessage {
 }
 
 func (c *controller) adoptCircuit(view *routerView, record *wirev1.CircuitRecord, revoke *wirev1.Revoke) (authorized bool) {
-	adopted := circuit.Circuit{Sequence: record.Sequence, Epoch: ids.Epoch(record.Epoch), Access: auth.DecodeAccess(record.Access), Path: record.Path}
+	adopted := circuit.Circuit{Sequence: record.Sequence, Epoch: ids.Epoch(record.Epoch), Access: decision.DecodeAccess(record.Access), Path: record.Path}
 	verdict := c.checkAccess(adopted.Access, 0)
-	if verdict == auth.Revoked {
+	if verdict == decision.Revoked {
 		revoke.Circuits = append(revoke.Circuits, &wirev1.CircuitEpoch{Sequence: record.Sequence, Epoch: record.Epoch})
 	}
 	c.require(view.table.Put(&adopted, verdict))
-	return verdict != auth.Revoked
+	return verdict != decision.Revoked
 }
 
 // routeDial picks at random, so hedged attempts get different egresses and hosts.
 func (c *controller) routeDial(view *routerView, dial *wirev1.DialRequest) *wirev1.ControllerMessage {
-	access := auth.Access{Identity: ids.Identity(dial.Device.IdentityId), Service: serviceID, Index: c.getIndex()}
-	if c.checkAccess(access, 0) == auth.Revoked {
+	access := decision.Access{Client: decision.Party{ID: ids.Identity(dial.Device.IdentityId)}, Service: serviceID, Index: c.getIndex()}
+	if c.checkAccess(access, 0) == decision.Revoked {
 		return newErrorMessage(apierror.PermissionDenied)
 	}
 	ingress := view.session.router.id
@@ -149,14 +149,14 @@ func (c *controller) routeDial(view *routerView, dial *wirev1.DialRequest) *wire
 	if primary == nil {
 		return newErrorMessage(apierror.NoPath)
 	}
-	access.Host = ids.Identity(binding)
-	c.require(view.table.Put(&circuit.Circuit{Sequence: dial.Sequence, Epoch: ids.Epoch(dial.Epoch), Access: access, Path: primary}, auth.Allowed))
+	access.Host.ID = ids.Identity(binding)
+	c.require(view.table.Put(&circuit.Circuit{Sequence: dial.Sequence, Epoch: ids.Epoch(dial.Epoch), Access: access, Path: primary}, decision.Allowed))
 	sealed := c.sealTicket(view, &wirev1.Ticket{
 		Sequence: dial.Sequence, Epoch: dial.Epoch, EgressIncarnation: uint64(target.table.Incarnation()),
 		OpenDeadlineMs: c.getClusterTime().Add(c.clockSkew + openWindow).UnixMilli(),
 		// The name lets the host tell which circuit it was offered.
 		IdentityName: ids.Circuit{Ingress: ingress, Incarnation: view.table.Incarnation(), Sequence: dial.Sequence}.String(),
-		IdentityId:   uint32(access.Identity), ServiceId: serviceID, HostId: uint32(binding), Binding: binding,
+		IdentityId:   uint32(access.Client.ID), ServiceId: serviceID, HostId: uint32(binding), Binding: binding,
 	}, primary, c.findPath(ingress, egress, dial.AvoidLinks, primary))
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: &wirev1.DialReply{SealedTicket: sealed}}}
 }

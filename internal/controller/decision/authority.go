@@ -1,6 +1,6 @@
-// Package auth decides who a device is and what it may do, from one immutable
+// Package decision decides who a device is and what it may do, from one immutable
 // snapshot. Nothing in it writes to disk or calls a peer.
-package auth
+package decision
 
 import (
 	"bytes"
@@ -35,8 +35,7 @@ type Authority struct {
 	blocks      atomic.Pointer[Blocks]
 	signer      atomic.Pointer[signer]
 	limits      atomic.Pointer[versionedLimits]
-	sessions    *sessionCache
-	services    serviceIndex
+	sessions    sessionCache
 	beacons     beaconCache
 }
 
@@ -54,7 +53,7 @@ type signer struct {
 
 // New returns the Authority of the controller that holds credentials.
 func New(credentials *pki.Credentials, configuration *store.Store, leaseSource Lease) *Authority {
-	authority := &Authority{clusterID: credentials.ClusterID, store: configuration, lease: leaseSource, sessions: newSessionCache()}
+	authority := &Authority{clusterID: credentials.ClusterID, store: configuration, lease: leaseSource}
 	authority.credentials.Store(credentials)
 	authority.blocks.Store(&Blocks{})
 	authority.signer.Store(&signer{})
@@ -65,17 +64,12 @@ func New(credentials *pki.Credentials, configuration *store.Store, leaseSource L
 func (a *Authority) SetCredentials(credentials *pki.Credentials) { a.credentials.Store(credentials) }
 
 // SetBlocks replaces the set of identities that are blocked without a commit.
-func (a *Authority) SetBlocks(identities []ids.Identity) { a.blocks.Store(newBlocks(identities)) }
+func (a *Authority) SetBlocks(identities []ids.Identity) { a.blocks.Store(NewBlocks(identities)) }
 
 // ReadState returns the input of one decision. It takes no lock.
 func (a *Authority) ReadState() State {
 	// The lease vouches only for snapshots that were published before it was read.
-	return a.ReadStateWithStatus(a.lease.Status())
-}
-
-// ReadStateWithStatus is ReadState without a reading of the clock. status must
-// come from a State that was read after the request arrived.
-func (a *Authority) ReadStateWithStatus(status lease.Status) State {
+	status := a.lease.Status()
 	state := State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
 	cached, version := a.limits.Load(), state.Snapshot.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS)
 	if cached == nil || cached.version != version {

@@ -1,4 +1,4 @@
-package auth
+package decision
 
 import (
 	"crypto/ed25519"
@@ -10,7 +10,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/token"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // clockSkewAllowance is how far an issuer's cluster time may be ahead of this controller's.
@@ -19,14 +18,14 @@ const clockSkewAllowance = 2 * time.Second
 func digestSession(identity *store.Identity, encoded string) sessionDigest {
 	input := binary.BigEndian.AppendUint32(make([]byte, 0, 768), uint32(identity.ID))
 	digest := sha256.Sum256(append(append(input, identity.PublicKey[:]...), encoded...))
-	return sessionDigest{binary.BigEndian.Uint64(digest[:]), binary.BigEndian.Uint64(digest[8:])}
+	return sessionDigest(digest[:])
 }
 
 // verifySession returns the expiry of a token that is bound to identity's
 // current key. A cached token stays valid only while its signing key is committed.
 func (a *Authority) verifySession(state *State, identity *store.Identity, encoded string) (time.Time, error) {
 	digest := digestSession(identity, encoded)
-	cached, found := a.sessions.get(digest)
+	cached, found := a.sessions.get(identity.ID, digest)
 	if !found || token.KeyPrefix(state.Snapshot.SigningKey(cached.signer.Controller, cached.signer.Key)) != cached.signerPrefix {
 		session, err := token.VerifySession(encoded, a.clusterID, func(key token.KeyID) ed25519.PublicKey {
 			return state.Snapshot.SigningKey(key.Controller, key.Key)
@@ -46,13 +45,14 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 
 func (a *Authority) cacheSession(state *State, digest sessionDigest, session *token.Session) cachedSession {
 	cached := cachedSession{
+		digest:        digest,
 		expirySeconds: session.ExpiresAt.Unix(),
 		signerPrefix:  token.KeyPrefix(state.Snapshot.SigningKey(session.KeyID.Controller, session.KeyID.Key)),
 		signer:        session.KeyID,
 	}
-	a.sessions.put(digest, cached, state.Status.ClusterTime.Unix(), state.Snapshot.Count(apiv1.Kind_KIND_IDENTITY))
+	a.sessions.put(session.IdentityID, cached, state.Status.ClusterTime.Unix())
 	return cached
 }
 
-// CachedTokenCount returns the number of verified tokens in memory, expired ones included.
-func (a *Authority) CachedTokenCount() int { return int(a.sessions.usedCount.Load()) }
+// CachedTokenCount returns the number of identities with a verified token in memory, expired ones included.
+func (a *Authority) CachedTokenCount() int { return a.sessions.countIdentities() }

@@ -1,4 +1,4 @@
-package auth
+package decision
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -20,7 +21,8 @@ type Blocks struct {
 	identities map[ids.Identity]struct{}
 }
 
-func newBlocks(identities []ids.Identity) *Blocks {
+// NewBlocks returns the set of identities.
+func NewBlocks(identities []ids.Identity) *Blocks {
 	blocks := &Blocks{identities: make(map[ids.Identity]struct{}, len(identities))}
 	for _, id := range identities {
 		blocks.identities[id] = struct{}{}
@@ -76,14 +78,17 @@ func NewDevice(peer pki.Peer) (*wirev1.Device, error) {
 
 // AuthenticateDevice checks a presented key against committed state and blocks.
 func (s *State) AuthenticateDevice(device *wirev1.Device) (store.Identity, error) {
-	identity, found := s.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
-	switch {
-	case !found:
-		return store.Identity{}, s.NewError(apierror.Unauthenticated, "identity_id=%d does not exist", device.GetIdentityId())
-	case !identity.HasKey(device.PublicKey):
+	client := Party{ID: ids.Identity(device.GetIdentityId()), KeyPrefix: token.KeyPrefix(device.GetPublicKey())}
+	identity, found := s.Snapshot.Identity(client.ID)
+	if !found {
+		return store.Identity{}, s.NewError(apierror.Unauthenticated, "identity_id=%d does not exist", client.ID)
+	}
+	// An Access holds only a prefix of the key, which does not authenticate.
+	if !identity.HasKey(device.PublicKey) {
 		return store.Identity{}, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
-	case identity.Blocked || s.Blocks.Contains(identity.ID):
-		return store.Identity{}, s.NewError(apierror.PermissionDenied, "identity %q is blocked", identity.Name)
+	}
+	if err := s.Authorize(&Access{Client: client}, ""); err != nil {
+		return store.Identity{}, err
 	}
 	return identity, s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs))
 }
@@ -106,16 +111,6 @@ func (s *State) AuthenticateRouter(peer pki.Peer) (*apiv1.Router, error) {
 func (s *State) checkCertificateExpiry(name string, expiry time.Time) error {
 	if now := s.Status.ClusterTime; !now.IsZero() && now.After(expiry) {
 		return s.NewError(apierror.Unauthenticated, "the certificate of %q expired at %s", name, expiry.UTC().Format(time.RFC3339))
-	}
-	return nil
-}
-
-func (s *State) authorizeRouterUse(identity *store.Identity, routerID ids.Router) error {
-	if !s.Snapshot.CanUseRouter(identity.ID, routerID) {
-		err := apierror.New(apierror.PermissionDenied, "no use_router policy allows identity %q to use router %q",
-			identity.Name, s.Snapshot.Router(routerID).GetName())
-		err.Index, err.Reason = s.Snapshot.Index(), apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
-		return err
 	}
 	return nil
 }

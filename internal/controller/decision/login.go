@@ -1,4 +1,4 @@
-package auth
+package decision
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if err != nil {
 		return nil, err
 	}
-	if err := state.authorizeRouterUse(&identity, routerID); err != nil {
+	if err := state.Authorize(&Access{Client: NewParty(&identity), Ingress: routerID}, ""); err != nil {
 		return nil, err
 	}
 	if err := a.verifyBeacon(state, request.Beacon); err != nil {

@@ -1,4 +1,4 @@
-package auth
+package decision
 
 import (
 	"crypto/ed25519"

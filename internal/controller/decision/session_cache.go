@@ -1,0 +1,72 @@
+package decision
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+)
+
+const sessionShardCount = 256
+
+// sessionDigest covers a token and the identity and key that it was verified for.
+type sessionDigest [16]byte
+
+// cachedSession holds no pointer, so the garbage collector does not scan the cache.
+type cachedSession struct {
+	digest sessionDigest
+	// expirySeconds is 0 in an unused entry.
+	expirySeconds int64
+	signerPrefix  uint64
+	signer        token.KeyID
+}
+
+// sessionCache holds the two latest verified tokens of each identity, because a refresh overlaps
+// the token that it replaces. No identity can evict another's. It is safe for concurrent use.
+type sessionCache [sessionShardCount]sessionShard
+
+type sessionShard struct {
+	// mutex is a leaf.
+	mutex      sync.Mutex
+	byIdentity map[ids.Identity][2]cachedSession
+	// purgeAtSeconds is the cluster time after which the next put deletes the expired entries.
+	purgeAtSeconds int64
+}
+
+func (c *sessionCache) get(identity ids.Identity, digest sessionDigest) (cachedSession, bool) {
+	shard := &c[identity%sessionShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	for _, session := range shard.byIdentity[identity] {
+		if session.digest == digest {
+			return session, true
+		}
+	}
+	return cachedSession{}, false
+}
+
+func (c *sessionCache) put(identity ids.Identity, session cachedSession, nowSeconds int64) {
+	shard := &c[identity%sessionShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.byIdentity == nil {
+		shard.byIdentity = map[ids.Identity][2]cachedSession{}
+	}
+	if nowSeconds > shard.purgeAtSeconds {
+		shard.purgeAtSeconds = nowSeconds + int64(token.MaxSessionLifetime.Seconds())
+		maps.DeleteFunc(shard.byIdentity, func(_ ids.Identity, sessions [2]cachedSession) bool {
+			return max(sessions[0].expirySeconds, sessions[1].expirySeconds) <= nowSeconds
+		})
+	}
+	shard.byIdentity[identity] = [2]cachedSession{session, shard.byIdentity[identity][0]}
+}
+
+func (c *sessionCache) countIdentities() (count int) {
+	for i := range c {
+		c[i].mutex.Lock()
+		count += len(c[i].byIdentity)
+		c[i].mutex.Unlock()
+	}
+	return count
+}
