@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/bench"
+	"github.com/wirrin-logistics/holdfast/internal/sim/linkbench"
 )
 
 const (
@@ -39,7 +40,9 @@ func Execute(arguments []string, output, errorOutput io.Writer) int {
 			return err
 		},
 	}
-	root.AddCommand(newRunCommand(), newWorkerCommand(), newPlanCommand(), newReportCommand(), newChildCommand(), bench.NewCommand())
+	benchmarks := bench.NewCommand()
+	benchmarks.AddCommand(linkbench.NewCommands()...)
+	root.AddCommand(newRunCommand(), newWorkerCommand(), newPlanCommand(), newReportCommand(), newChildCommand(), benchmarks)
 	root.SetArgs(arguments)
 	root.SetOut(output)
 	root.SetErr(errorOutput)
