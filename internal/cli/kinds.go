@@ -31,8 +31,10 @@ var kinds = []kind{
 		func(identity *apiv1.Identity) []any {
 			return []any{identity.Name, identity.Attributes, len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked()}
 		}),
-	newStoredKind("service", "services", apiv1.Kind_KIND_SERVICE, "NAME ATTRIBUTES", (*apiv1.Object).GetService,
-		func(service *apiv1.Service) []any { return []any{service.Name, service.Attributes} }),
+	newStoredKind("service", "services", apiv1.Kind_KIND_SERVICE, "NAME ATTRIBUTES ADDRESSES PORTS", (*apiv1.Object).GetService,
+		func(service *apiv1.Service) []any {
+			return []any{service.Name, service.Attributes, service.Addresses, service.Ports}
+		}),
 	newStoredKind("policy", "policies", apiv1.Kind_KIND_POLICY, "NAME ACTION IDENTITIES TARGETS", (*apiv1.Object).GetPolicy,
 		func(policy *apiv1.Policy) []any {
 			return []any{policy.Name, output.FormatEnum(policy.Action), formatSelector(policy.Identities), formatSelector(cmp.Or(policy.Services, policy.Routers))}

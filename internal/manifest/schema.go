@@ -25,10 +25,10 @@ var ExportedKinds = []apiv1.Kind{
 // omits what the store assigns. An Assertion also has the field "expect".
 var documentFields = map[protoreflect.Name][]string{
 	"Identity":        {"name", "attributes", "admin", "blocked", "staff", "public_key"},
-	"Service":         {"name", "attributes", "close_on_session_expiry"},
+	"Service":         {"name", "attributes", "addresses", "ports", "close_on_session_expiry"},
 	"Policy":          {"name", "action", "identities", "services", "routers"},
 	"Router":          {"name", "attributes", "region", "transit", "uplinks", "draining", "public_key", "exchange_key"},
-	"Terminator":      {"name", "service", "router", "target", "cost", "precedence", "disabled"},
+	"Terminator":      {"name", "service", "router", "target", "forward", "proxy_protocol", "cost", "precedence", "disabled"},
 	"HostSettings":    {"service", "host", "cost", "precedence", "disabled"},
 	"OidcProvider":    {"name", "issuer", "audience", "name_claim", "attributes", "mappings", "jwks"},
 	"ClusterSettings": {"session_ttl_ms", "max_isolation_ms"},

@@ -126,7 +126,7 @@ func (s *Snapshot) ControllerInfos() (infos []*wirev1.ControllerInfo) {
 
 // EncodeCommand validates what it can without state and returns the input of Apply.
 func EncodeCommand(transaction *apiv1.Transaction) ([]byte, error) {
-	if err := cmp.Or(Validate(transaction), validateKeySets(transaction)); err != nil {
+	if err := cmp.Or(Validate(transaction), validateKeySets(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
 	return encodeMessage(transaction), nil

@@ -69,7 +69,7 @@ func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapsho
 
 // DryRun returns the result that transaction would have, with its Changes.
 func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
-	if err := validateKeySets(transaction); err != nil {
+	if err := cmp.Or(validateKeySets(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
 	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction)

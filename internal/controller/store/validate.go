@@ -100,14 +100,15 @@ func validateBody(body Body) error {
 		}
 		return err
 	case *apiv1.Service:
-		return cmp.Or(ValidateName("name", body.Name), validateAttributes(body.Attributes))
+		return cmp.Or(ValidateName("name", body.Name), validateAttributes(body.Attributes),
+			validateRangeList("address", body.Addresses), validateRangeList("port", body.Ports))
 	case *apiv1.Policy:
 		return cmp.Or(ValidateName("name", body.Name), validateGrant(body))
 	case *apiv1.Router:
 		return validateRouter(body)
 	case *apiv1.Terminator:
 		return cmp.Or(ValidateName("name", body.Name), ValidateName("service", body.Service), ValidateName("router", body.Router),
-			validateAddress("target", body.Target), validatePrecedence(body.Precedence))
+			validateStoredTarget(body), validatePrecedence(body.Precedence))
 	case *apiv1.TerminatorRecord:
 		return validateText("instance", body.Instance, 0, maxTextLength)
 	case *apiv1.HostSettings:

@@ -644,8 +644,13 @@ type Service struct {
 	Name                 string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Attributes           []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	CloseOnSessionExpiry bool                   `protobuf:"varint,4,opt,name=close_on_session_expiry,json=closeOnSessionExpiry,proto3" json:"close_on_session_expiry,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What a tunnel intercepts and a forwarding host may connect to: host names,
+	// wildcards such as *.example.com, IP addresses and subnets.
+	Addresses []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Such as tcp/9100-9103 or udp/161. If empty, any TCP port.
+	Ports         []string `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Service) Reset() {
@@ -704,6 +709,20 @@ func (x *Service) GetCloseOnSessionExpiry() bool {
 		return x.CloseOnSessionExpiry
 	}
 	return false
+}
+
+func (x *Service) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Service) GetPorts() []string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
 }
 
 // Selector must set exactly one of names, any_of, all_of and all.
@@ -993,21 +1012,25 @@ func (x *Router) GetUplinkIds() []uint32 {
 	return nil
 }
 
-// Terminator is a TCP server that a router connects to itself.
+// Terminator is a server or a subnet that a router connects to itself.
 type Terminator struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Service string                 `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
 	Router  string                 `protobuf:"bytes,4,opt,name=router,proto3" json:"router,omitempty"`
-	// HOST:PORT.
+	// HOST:PORT for TCP, or udp://HOST:PORT. Empty if forward is set.
 	Target     string     `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
 	Cost       uint32     `protobuf:"varint,6,opt,name=cost,proto3" json:"cost,omitempty"`
 	Precedence Precedence `protobuf:"varint,7,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
 	Disabled   bool       `protobuf:"varint,8,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// Output only.
-	ServiceId     uint32 `protobuf:"varint,9,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	RouterId      uint32 `protobuf:"varint,10,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
+	ServiceId uint32 `protobuf:"varint,9,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	RouterId  uint32 `protobuf:"varint,10,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
+	// Connects to the address and port that the client dialed, if the service covers them.
+	Forward bool `protobuf:"varint,11,opt,name=forward,proto3" json:"forward,omitempty"`
+	// Sends a PROXY protocol v2 header that names the caller.
+	ProxyProtocol bool `protobuf:"varint,12,opt,name=proxy_protocol,json=proxyProtocol,proto3" json:"proxy_protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1133,20 @@ func (x *Terminator) GetRouterId() uint32 {
 		return x.RouterId
 	}
 	return 0
+}
+
+func (x *Terminator) GetForward() bool {
+	if x != nil {
+		return x.Forward
+	}
+	return false
+}
+
+func (x *Terminator) GetProxyProtocol() bool {
+	if x != nil {
+		return x.ProxyProtocol
+	}
+	return false
 }
 
 // TerminatorRecord is the durable trace of a host's bind. A put gives the three
@@ -2938,14 +2975,16 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\b_blocked\"=\n" +
 	"\x05Staff\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\"\x84\x01\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\"\xb8\x01\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x125\n" +
-	"\x17close_on_session_expiry\x18\x04 \x01(\bR\x14closeOnSessionExpiry\"x\n" +
+	"\x17close_on_session_expiry\x18\x04 \x01(\bR\x14closeOnSessionExpiry\x12\x1c\n" +
+	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05ports\x18\x06 \x03(\tR\x05ports\"x\n" +
 	"\bSelector\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x15\n" +
 	"\x06any_of\x18\x02 \x03(\tR\x05anyOf\x12\x15\n" +
@@ -2977,7 +3016,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"uplink_ids\x18\n" +
 	" \x03(\rR\tuplinkIdsB\v\n" +
-	"\t_draining\"\x9f\x02\n" +
+	"\t_draining\"\xe0\x02\n" +
 	"\n" +
 	"Terminator\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2993,7 +3032,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"service_id\x18\t \x01(\rR\tserviceId\x12\x1b\n" +
 	"\trouter_id\x18\n" +
-	" \x01(\rR\brouterId\"\xed\x01\n" +
+	" \x01(\rR\brouterId\x12\x18\n" +
+	"\aforward\x18\v \x01(\bR\aforward\x12%\n" +
+	"\x0eproxy_protocol\x18\f \x01(\bR\rproxyProtocol\"\xed\x01\n" +
 	"\x10TerminatorRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -1,0 +1,189 @@
+package address
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// Service is a service's name and ranges.
+type Service struct {
+	Name   string
+	Ranges Ranges
+}
+
+// Table finds the service for a destination among those that one identity may dial. It is immutable.
+//
+// Of the services that cover a destination, the winner has the most specific address
+// (a name before a wildcard, then the longer wildcard or subnet prefix), then the
+// narrowest port range, then the first name in byte order.
+type Table struct {
+	byName map[string]*Service
+	// byFoldedName holds the first service in byte order for each FoldName.
+	byFoldedName map[string]*Service
+	// byPattern lists services in byte order of their names.
+	byPattern map[pattern][]*Service
+	// prefixLengths lists the distinct lengths of subnets in descending order.
+	prefixLengths []int
+}
+
+// NewTable indexes services.
+func NewTable(services []Service) *Table {
+	table := &Table{byName: map[string]*Service{}, byFoldedName: map[string]*Service{}, byPattern: map[pattern][]*Service{}}
+	sorted := slices.SortedFunc(slices.Values(services), func(a, b Service) int { return cmp.Compare(a.Name, b.Name) })
+	for index := range sorted {
+		service := &sorted[index]
+		table.byName[service.Name] = service
+		if folded := FoldName(service.Name); table.byFoldedName[folded] == nil {
+			table.byFoldedName[folded] = service
+		}
+		for _, entry := range service.Ranges.patterns {
+			table.byPattern[entry] = append(table.byPattern[entry], service)
+			if entry.prefix.IsValid() && !slices.Contains(table.prefixLengths, entry.prefix.Bits()) {
+				table.prefixLengths = append(table.prefixLengths, entry.prefix.Bits())
+			}
+		}
+	}
+	slices.Sort(table.prefixLengths)
+	slices.Reverse(table.prefixLengths)
+	return table
+}
+
+// FindService returns the service with this exact name or else with the same FoldName, or nil.
+func (t *Table) FindService(name string) *Service {
+	return cmp.Or(t.byName[name], t.byFoldedName[FoldName(name)])
+}
+
+// Route is the result of a lookup: what to dial.
+type Route struct {
+	Service string
+	// Destination has a zero Host if the client named only the service.
+	Destination Destination
+}
+
+// Lookup returns the route to destination. Besides the services' own addresses it knows
+// SERVICE.holdfast.internal, and ADDRESS.SERVICE.holdfast.internal for an address of one
+// particular service. There an IP address has hyphens for its dots or colons.
+func (t *Table) Lookup(network string, destination Destination) (Route, bool) {
+	if service, host := t.parseZoneName(destination.Host.Name); service != nil {
+		route := Route{Service: service.Name, Destination: Destination{Host: host, Port: destination.Port}}
+		return route, service.Ranges.CoversPort(network, destination.Port)
+	}
+	for services := range t.listCandidates(destination.Host) {
+		var winner *Service
+		var winnerWidth uint16
+		for _, service := range services {
+			ports, found := service.Ranges.findPortRange(network, destination.Port)
+			if width := ports.Last - ports.First; found && (winner == nil || width < winnerWidth) {
+				winner = service
+				winnerWidth = width
+			}
+		}
+		if winner != nil {
+			return Route{Service: winner.Name, Destination: destination}, true
+		}
+	}
+	return Route{}, false
+}
+
+// HasHost reports whether Lookup succeeds for host on some port.
+func (t *Table) HasHost(host Host) bool {
+	for range t.listCandidates(host) {
+		return true
+	}
+	service, _ := t.parseZoneName(host.Name)
+	return service != nil
+}
+
+// listCandidates yields the services of each pattern that matches host, most specific first.
+func (t *Table) listCandidates(host Host) iter.Seq[[]*Service] {
+	return func(yield func([]*Service) bool) {
+		visit := func(entry pattern) bool {
+			services := t.byPattern[entry]
+			return len(services) == 0 || !entry.matches(host) || yield(services)
+		}
+		if host.IP.IsValid() {
+			for _, length := range t.prefixLengths {
+				if prefix, err := host.IP.Prefix(length); err == nil && !visit(pattern{prefix: prefix}) {
+					return
+				}
+			}
+			return
+		}
+		if !visit(pattern{name: host.Name}) {
+			return
+		}
+		for offset, character := range host.Name {
+			if character == '.' && !visit(pattern{suffix: host.Name[offset:]}) {
+				return
+			}
+		}
+	}
+}
+
+// parseZoneName returns a nil service unless name is one of the two forms in Zone.
+func (t *Table) parseZoneName(name string) (*Service, Host) {
+	relative, isInZone := strings.CutSuffix(name, "."+Zone)
+	if !isInZone {
+		return nil, Host{}
+	}
+	if service := t.FindService(relative); service != nil {
+		return service, Host{}
+	}
+	for offset, character := range relative {
+		if character != '.' {
+			continue
+		}
+		service := t.FindService(relative[offset+1:])
+		if host := parseZoneHost(relative[:offset]); service != nil && service.Ranges.CoversHost(host) {
+			return service, host
+		}
+	}
+	return nil, Host{}
+}
+
+func parseZoneHost(text string) Host {
+	for _, separator := range []string{".", ":"} {
+		if ip, err := netip.ParseAddr(strings.ReplaceAll(text, "-", separator)); err == nil {
+			return Host{IP: ip.Unmap()}
+		}
+	}
+	return Host{Name: text}
+}
+
+// Subnet is an intercepted subnet with the ports that some service covers in it.
+type Subnet struct {
+	Prefix netip.Prefix
+	Ports  PortRange
+}
+
+// ListSubnets returns each distinct pair of a subnet and a port range, in no order.
+func (t *Table) ListSubnets() []Subnet {
+	subnets := map[Subnet]struct{}{}
+	for entry, services := range t.byPattern {
+		if !entry.prefix.IsValid() {
+			continue
+		}
+		for _, service := range services {
+			for _, ports := range service.Ranges.ports {
+				subnets[Subnet{Prefix: entry.prefix, Ports: ports}] = struct{}{}
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(subnets))
+}
+
+// ListDomains returns Zone and the domain of every name and wildcard, sorted.
+func (t *Table) ListDomains() []string {
+	domains := []string{Zone}
+	for entry := range t.byPattern {
+		if domain := entry.name + strings.TrimPrefix(entry.suffix, "."); domain != "" {
+			domains = append(domains, domain)
+		}
+	}
+	slices.Sort(domains)
+	return slices.Compact(domains)
+}
