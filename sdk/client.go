@@ -29,8 +29,8 @@ import (
 // Client is one identity's attachment to the network. It is safe for
 // concurrent use. While idle it has one goroutine for each router connection.
 type Client struct {
-	options      options
-	identityFile string
+	options options
+	saver   *pki.Saver
 	// enrolledIndex is a log index at which the identity had its key, or 0.
 	enrolledIndex uint64
 	credentials   atomic.Pointer[pki.Credentials]
@@ -69,7 +69,8 @@ func Open(ctx context.Context, identityFile string, optionList ...Option) (*Clie
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, identityFile, credentials.Role, pki.RoleIdentity)
 	}
 	opened := New(credentials, optionList...)
-	opened.identityFile, opened.enrolledIndex = identityFile, client.LoadIndex(identityFile, credentials.ClusterID)
+	opened.saver = pki.NewSaver(identityFile, credentials, opened.options.logger)
+	opened.enrolledIndex = client.LoadIndex(identityFile, credentials.ClusterID)
 	return opened, nil
 }
 
@@ -87,6 +88,7 @@ func New(credentials *pki.Credentials, optionList ...Option) *Client {
 	client.credentials.Store(credentials)
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.directory.client, client.pool.client, client.ingress.client = client, client, client
+	client.saver = pki.NewSaver("", credentials, client.options.logger)
 	client.session.client, client.renewal.client = client, client
 	return client
 }
@@ -118,6 +120,7 @@ func (c *Client) Connect(ctx context.Context) error {
 // Close resets the open connections, closes the listeners and disconnects. It
 // does not block. Use Shutdown to deliver what closed connections have queued.
 func (c *Client) Close() error {
+	defer c.saver.Close()
 	c.cancel()
 	c.mutex.Lock()
 	listeners := slices.Collect(maps.Values(c.listeners))

@@ -73,9 +73,7 @@ func (r *renewal) renew(through *connection) error {
 	})
 }
 
-// updateCredentials applies change in memory and to the identity file. It
-// reads the file again, because other processes may share it. A file that
-// cannot be written, such as a read-only mount, is only logged.
+// updateCredentials applies change in memory and to the identity file.
 func (r *renewal) updateCredentials(change func(*pki.Credentials) (*pki.Credentials, error)) error {
 	r.updating.Lock()
 	defer r.updating.Unlock()
@@ -84,22 +82,7 @@ func (r *renewal) updateCredentials(change func(*pki.Credentials) (*pki.Credenti
 		return err
 	}
 	r.client.credentials.Store(updated)
-	path := r.client.identityFile
-	if path == "" {
-		return nil
-	}
-	stored, err := pki.LoadCredentials(path)
-	if err == nil && !stored.Key.Equal(updated.Key) {
-		return nil
-	}
-	if err == nil {
-		stored, err = change(stored)
-	}
-	if err == nil {
-		err = stored.Save(path)
-	}
-	if err != nil {
-		r.client.options.logger.Warn("cannot update the identity file", "path", path, "error", err)
-	}
+	r.client.saver.Save(updated)
+	r.client.saver.Flush()
 	return nil
 }

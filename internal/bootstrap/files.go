@@ -4,10 +4,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
 
@@ -44,7 +44,7 @@ func (c *Cluster) Save(outputDirectory string) (Files, error) {
 	}
 	var writers errgroup.Group
 	writers.Go(func() error { return c.Root.Save(files.RootKeyFile) })
-	writers.Go(func() error { return renameio.WriteFile(files.CAFile, pki.EncodeRoots(c.Admin.Roots), 0o644) })
+	writers.Go(func() error { return atomicfile.Write(files.CAFile, pki.EncodeRoots(c.Admin.Roots), atomicfile.Public) })
 	writers.Go(func() error { return c.Admin.Save(files.AdminIdentity) })
 	for index, member := range c.members {
 		writers.Go(func() (err error) {

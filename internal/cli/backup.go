@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
@@ -20,9 +19,6 @@ func (a *application) newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "backup --out FILE", Short: "Save and verify the committed configuration, with or without quorum", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
-			if err := checkWritable(path); err != nil {
-				return err
-			}
 			info, err := saveBackup(ctx, api, path)
 			if err != nil {
 				return err
@@ -42,11 +38,11 @@ func (a *application) newBackupCommand() *cobra.Command {
 
 // saveBackup replaces the file at path only with a backup that it has read back and verified.
 func saveBackup(ctx context.Context, api *client.Client, path string) (info consensus.BackupInfo, err error) {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	file, err := atomicfile.Create(path, atomicfile.Private)
 	if err != nil {
-		return info, err
+		return info, asUsageError(err)
 	}
-	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file.
+	defer file.Discard()
 	if err := api.Backup(ctx, file); err != nil {
 		return info, err
 	}
@@ -56,7 +52,7 @@ func saveBackup(ctx context.Context, api *client.Client, path string) (info cons
 	if info, err = bootstrap.VerifyBackup(file); err != nil {
 		return info, err
 	}
-	return info, file.CloseAtomicallyReplace()
+	return info, file.Commit()
 }
 
 func (a *application) newRestoreCommand() *cobra.Command {
@@ -106,7 +102,13 @@ func (a *application) printBackupInfo(action, path string, info consensus.Backup
 		File      string `json:"file"`
 		ClusterID string `json:"cluster_id"`
 		Index     uint64 `json:"index"`
-		TimeMs    int64  `json:"time_ms"`
-	}{path, info.ClusterID, info.Index, info.Time.UnixMilli()}
-	return a.writeSummary(document, "%s %s: cluster %s at index %d, taken at %s.", action, path, info.ClusterID, info.Index, formatTime(document.TimeMs))
+		// TimeMs is the cluster time of the last write, or 0 if there was none.
+		TimeMs int64 `json:"time_ms"`
+	}{File: path, ClusterID: info.ClusterID, Index: info.Index}
+	lastWrite := "no write since the cluster was created"
+	if !info.Time.IsZero() {
+		document.TimeMs = info.Time.UnixMilli()
+		lastWrite = "last write at " + formatTime(document.TimeMs)
+	}
+	return a.writeSummary(document, "%s %s: cluster %s at index %d, %s.", action, path, info.ClusterID, info.Index, lastWrite)
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -69,6 +69,8 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 	targets := []string{"for", "for-router", "key", "oidc-provider"}
 	command.MarkFlagsOneRequired(targets...)
 	command.MarkFlagsMutuallyExclusive(targets...)
+	// A token for an OIDC provider holds no secret and does not expire.
+	command.MarkFlagsMutuallyExclusive("oidc-provider", "ttl")
 	return command
 }
 
@@ -81,14 +83,17 @@ func (a *application) newEnrollCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "enroll --token TOKEN --out FILE", Short: "Generate a key and write an identity file", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if _, err := os.Stat(enrollment.IdentityFile); err == nil && !overwrite {
+			if enrollment.Token, err = a.readToken(enrollment.Token); err != nil {
+				return err
+			}
+			if !overwrite && wouldLoseKey(enrollment) {
 				return newUsageError("%s already exists: pass --overwrite to replace it and lose the key in it", enrollment.IdentityFile)
 			}
 			if enrollment.IDToken, err = a.readIDToken(idTokenFile); err != nil {
 				return err
 			}
 			credentials, err := a.enroll(command.Context(), enrollment)
-			if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.HasSuffix(err.Error(), "name is empty") {
+			if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.Contains(err.Error(), "name is empty") {
 				return newUsageError("this token is a reusable enrollment key, which requires --name NAME")
 			} else if err != nil {
 				return err
@@ -109,30 +114,27 @@ func addTokenFlag(command *cobra.Command, token *string) {
 	addRequiredString(command, token, "token", "enrollment `TOKEN`, or - for standard input")
 }
 
-func (a *application) enroll(ctx context.Context, enrollment client.Enrollment) (*pki.Credentials, error) {
-	if enrollment.Token == "-" {
-		content, err := a.readInput("-")
-		if err != nil {
-			return nil, err
-		}
-		enrollment.Token = string(content)
+// readToken returns the value of --token, or standard input if that is "-".
+func (a *application) readToken(token string) (string, error) {
+	if token != "-" {
+		return token, nil
 	}
-	// A failure to save after the exchange would spend the token and lose the key.
-	if err := checkWritable(enrollment.IdentityFile); err != nil {
-		return nil, err
-	}
-	return client.Enroll(ctx, enrollment, client.Options{Controller: a.controller})
+	content, err := a.readInput("-")
+	return string(content), err
 }
 
-// checkWritable reports whether a file can be created at path by a rename.
-func checkWritable(path string) error {
-	if info, err := os.Stat(path); path == "" || err == nil && !info.Mode().IsRegular() {
-		return newUsageError("output path %q is not a regular file", path)
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".holdfast-*")
+// wouldLoseKey reports whether enrollment would replace a file that it did not write itself.
+func wouldLoseKey(enrollment client.Enrollment) bool {
+	_, err := os.Stat(enrollment.IdentityFile)
+	return err == nil && !enrollment.IsInterrupted()
+}
+
+func (a *application) enroll(ctx context.Context, enrollment client.Enrollment) (*pki.Credentials, error) {
+	// A path that can never be written is refused before the token is spent.
+	probe, err := atomicfile.Create(enrollment.IdentityFile, atomicfile.Private)
 	if err != nil {
-		return newUsageError("cannot write %s: %v", path, err)
+		return nil, asUsageError(err)
 	}
-	file.Close()
-	return os.Remove(file.Name())
+	probe.Discard()
+	return client.Enroll(ctx, enrollment, client.Options{Controller: a.controller})
 }

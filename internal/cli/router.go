@@ -77,7 +77,12 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 				config.ListenAddress = ":" + port
 			}
 			configFile, credentialsFile := filepath.Join(directory, "router.yaml"), filepath.Join(directory, config.CredentialsFile)
-			if _, err := os.Stat(credentialsFile); err == nil {
+			token, err := a.readToken(token)
+			if err != nil {
+				return err
+			}
+			enrollment := client.Enrollment{Token: token, IdentityFile: credentialsFile}
+			if wouldLoseKey(enrollment) {
 				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
 			}
 			// The config file is written and checked before the token is spent.
@@ -90,7 +95,7 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 			if _, err := nodeconfig.LoadRouter(configFile); err != nil {
 				return err
 			}
-			if _, err := a.enroll(command.Context(), client.Enrollment{Token: token, IdentityFile: credentialsFile}); err != nil {
+			if _, err := a.enroll(command.Context(), enrollment); err != nil {
 				return err
 			}
 			_, credentials, err := loadRouter(configFile)

@@ -7,6 +7,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -51,15 +52,11 @@ func New(credentials *pki.Credentials, options Options) (*Client, error) {
 }
 
 func newAuthenticatedClient(credentials *pki.Credentials, identityFile string, options Options) (*Client, error) {
-	state, err := loadState(identityFile, credentials.ClusterID)
-	if err != nil {
-		return nil, err
-	}
 	c, err := newClient(credentials.Controllers, credentials.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), options)
 	if err != nil {
 		return nil, err
 	}
-	c.credentials, c.identityFile, c.state = credentials, identityFile, state
+	c.credentials, c.identityFile, c.state = credentials, identityFile, loadState(identityFile, credentials.ClusterID)
 	return c, nil
 }
 
@@ -92,7 +89,7 @@ func (c *Client) Close() error {
 	c.disconnect()
 	c.state.mutex.Lock()
 	defer c.state.mutex.Unlock()
-	return c.state.saveError
+	return cmp.Or(c.state.loadError, c.state.saveError)
 }
 
 // Credentials returns the credentials that the client was created with.

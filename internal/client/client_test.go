@@ -304,7 +304,7 @@ func TestHighestIndexIsSharedThroughTheIdentityFile(t *testing.T) {
 	if index := openClient(t, identityFile).Index(); index != 12 {
 		t.Errorf("index = %d, expected 12", index)
 	}
-	if other := must(loadState(identityFile, "another cluster")); other.readIndex() != 0 {
+	if other := loadState(identityFile, "another cluster"); other.readIndex() != 0 {
 		t.Errorf("index for another cluster = %d, expected 0", other.readIndex())
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 )
 
 const (
@@ -32,7 +32,10 @@ type stateRecord struct {
 // state is what a client remembers. With a path, the processes that use one
 // identity file share it.
 type state struct {
-	path string
+	// path is empty if identityFile is.
+	path, identityFile string
+	// loadError says why the file was ignored at the start, if it was.
+	loadError error
 
 	// mutex is taken before the file lock.
 	mutex     sync.Mutex
@@ -40,22 +43,27 @@ type state struct {
 	saveError error
 }
 
-func loadState(identityFile, clusterID string) (*state, error) {
-	s := &state{record: stateRecord{Version: stateVersion, ClusterID: clusterID}}
+var errDamagedState = errors.New("the file is damaged and is replaced at the next update")
+
+// loadState starts with an empty record if the file is unusable, because the
+// commands for an outage must run without it.
+func loadState(identityFile, clusterID string) *state {
+	s := &state{identityFile: identityFile, record: stateRecord{Version: stateVersion, ClusterID: clusterID}}
 	if identityFile == "" {
-		return s, nil
+		return s
 	}
 	s.path = identityFile + ".state"
 	var err error
-	s.record, err = s.readFile()
-	return s, err
+	if s.record, err = s.readFile(); err != nil {
+		s.loadError = fmt.Errorf("%w; continued without the last index seen and the request IDs of unknown outcome", err)
+	}
+	return s
 }
 
 // LoadIndex returns the highest log index that the users of identityFile have
 // seen, starting with that of its enrollment. It is 0 without a readable state file.
 func LoadIndex(identityFile, clusterID string) uint64 {
-	loaded, _ := loadState(identityFile, clusterID)
-	return loaded.readIndex()
+	return loadState(identityFile, clusterID).readIndex()
 }
 
 // readFile returns an empty record if the file is absent or is for another cluster.
@@ -66,8 +74,8 @@ func (s *state) readFile() (stateRecord, error) {
 		return empty, nil
 	}
 	var record stateRecord
-	if err == nil {
-		err = json.Unmarshal(content, &record)
+	if err == nil && (json.Unmarshal(content, &record) != nil || record.Version == 0) {
+		err = errDamagedState
 	}
 	switch {
 	case err != nil:
@@ -91,20 +99,26 @@ func (s *state) applyChange(change func(*stateRecord) (changed bool)) {
 }
 
 func (s *state) changeFile(change func(*stateRecord) bool) error {
-	lock := flock.New(s.path + ".lock")
+	lockPath := s.path + ".lock"
+	if err := atomicfile.CreateCompanion(lockPath, s.identityFile); err != nil {
+		return fmt.Errorf("lock client state: %w", err)
+	}
+	lock := flock.New(lockPath)
 	if err := lock.Lock(); err != nil {
 		return fmt.Errorf("lock client state: %w", err)
 	}
 	defer func() { _ = lock.Unlock() }()
 	record, err := s.readFile()
-	if err != nil || !change(&record) {
+	if errors.Is(err, errDamagedState) {
+		record = s.record
+	} else if err != nil || !change(&record) {
 		return err
 	}
 	content, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	return pki.WritePrivateFile(s.path, content)
+	return atomicfile.WriteCompanion(s.path, s.identityFile, content)
 }
 
 func (s *state) readIndex() uint64 {

@@ -64,6 +64,7 @@ type Controller struct {
 
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
+	saver       *pki.Saver
 	listener    net.Listener
 	apiServer   *http.Server
 	// metricsAddress is empty if there is no metrics listener.
@@ -96,6 +97,8 @@ func Start(options Options) (*Controller, error) {
 	c := &Controller{options: options, store: store.New()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.credentials.Store(options.Credentials)
+	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
+	c.closers = append(c.closers, c.saver.Close)
 	for _, step := range []func() error{c.startConsensus, c.startAudit, c.startServices, c.startListener, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()

@@ -35,11 +35,9 @@ func (c *Controller) refreshCredentials() error {
 	c.serverTLS.Store(refreshed.ServerTLS(protocols...))
 	c.gateway.Load().SetCredentials(refreshed)
 	c.node.SetCredentials(refreshed)
-	if path := c.options.Config.CredentialsFile; path != "" && !equalDER(refreshed.Chain[1:], current.Chain[1:]) {
+	if !equalDER(refreshed.Chain[1:], current.Chain[1:]) {
 		// Only a restart with an empty data directory needs the file to be current.
-		if err := refreshed.Save(path); err != nil {
-			c.options.Logger.Warn("cannot save the rotated credentials", "error", err)
-		}
+		c.saver.Save(refreshed)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
@@ -73,7 +74,7 @@ func (l *Layout) save(path string) error {
 	if err != nil {
 		return err
 	}
-	return pki.WritePrivateFile(path, append(content, '\n'))
+	return atomicfile.Write(path, append(content, '\n'), atomicfile.Private)
 }
 
 func loadLayout(path string) (*Layout, error) {

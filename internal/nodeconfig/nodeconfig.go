@@ -12,7 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 )
 
 // Version is the version of both file formats.
@@ -146,5 +146,5 @@ func writeFile[Config Controller | Router](path string, config Config) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return pki.WritePrivateFile(path, content)
+	return atomicfile.Write(path, content, atomicfile.Private)
 }

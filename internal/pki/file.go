@@ -11,7 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 )
 
 // fileVersion is the version of the credentials and root key formats.
@@ -27,6 +28,7 @@ const (
 	blockNodeKey     = "HOLDFAST NODE KEY"
 	blockIssuerKey   = "HOLDFAST ISSUER KEY"
 	blockRootKey     = "HOLDFAST ROOT KEY"
+	blockPendingKey  = "HOLDFAST PENDING KEY"
 )
 
 type fileHeader struct {
@@ -39,7 +41,7 @@ type fileHeader struct {
 // bundle is the content of a PEM file, by block type.
 type bundle map[string][][]byte
 
-var blockOrder = []string{blockHeader, blockTLSKey, blockCertificate, blockRoot, blockNodeKey, blockIssuerKey, blockRootKey}
+var blockOrder = []string{blockHeader, blockTLSKey, blockCertificate, blockRoot, blockNodeKey, blockIssuerKey, blockRootKey, blockPendingKey}
 
 func (b bundle) encode() []byte {
 	var content []byte
@@ -65,7 +67,7 @@ func (b bundle) save(path string, header fileHeader, keys map[string]crypto.Sign
 		}
 		b[blockType] = [][]byte{der}
 	}
-	return WritePrivateFile(path, b.encode())
+	return atomicfile.Write(path, b.encode(), atomicfile.Private)
 }
 
 func decodeBundle(content []byte) (bundle, fileHeader, error) {
@@ -213,25 +215,3 @@ func parseRoot(content []byte) (*Root, error) {
 
 // EncodeRoots returns DER certificates as the PEM that `curl --cacert` reads.
 func EncodeRoots(roots [][]byte) []byte { return bundle{blockCertificate: roots}.encode() }
-
-// WritePrivateFile replaces the file at path atomically, with mode 0600. A
-// crash leaves the old or the new content.
-func WritePrivateFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name())
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	// Not every platform can sync a directory.
-	if directory, err := os.Open(filepath.Dir(path)); err == nil {
-		_ = errors.Join(directory.Sync(), directory.Close())
-	}
-	return nil
-}

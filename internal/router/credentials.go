@@ -23,18 +23,18 @@ const renewalCheckInterval = 10 * time.Second
 
 // credentialStore holds the router's current credentials and renews them.
 type credentialStore struct {
-	path         string
+	saver        *pki.Saver
 	logger       *slog.Logger
 	credentials  atomic.Pointer[pki.Credentials]
 	serverConfig atomic.Pointer[tls.Config]
 	// checkAt is used only by the goroutine that calls RenewIfDue.
 	checkAt clock.Instant
-	// updateMutex orders changes, and saveMutex their writes.
-	updateMutex, saveMutex sync.Mutex
+	// updateMutex orders changes.
+	updateMutex sync.Mutex
 }
 
 func newCredentialStore(credentials *pki.Credentials, path string, logger *slog.Logger) *credentialStore {
-	c := &credentialStore{path: path, logger: logger}
+	c := &credentialStore{saver: pki.NewSaver(path, credentials, logger), logger: logger}
 	c.publish(credentials)
 	return c
 }
@@ -58,16 +58,7 @@ func (c *credentialStore) publish(credentials *pki.Credentials) {
 // replace publishes credentials and saves them in the background.
 func (c *credentialStore) replace(credentials *pki.Credentials) {
 	c.publish(credentials)
-	if c.path == "" {
-		return
-	}
-	go func() {
-		c.saveMutex.Lock()
-		defer c.saveMutex.Unlock()
-		if err := c.Credentials().Save(c.path); err != nil {
-			c.logger.Warn("credentials are not saved", "error", err)
-		}
-	}()
+	c.saver.Save(credentials)
 }
 
 // TrustRoots replaces the trusted roots with the committed ones.

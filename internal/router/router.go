@@ -152,6 +152,7 @@ func (r *Router) Stats() Stats {
 
 // Close disconnects everything. Streams between SDKs resume through other routers.
 func (r *Router) Close() error {
+	defer r.credentials.saver.Close()
 	r.stop()
 	err := r.listener.Close()
 	r.devices.Close()

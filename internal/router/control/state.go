@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -104,7 +105,7 @@ func (s *StateStore) save() error {
 	content, err := s.state.MarshalVT()
 	s.mutex.Unlock()
 	if dirty && err == nil {
-		err = pki.WritePrivateFile(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+		err = atomicfile.Write(s.path, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)), atomicfile.Private)
 	}
 	if err != nil {
 		s.mutex.Lock()

@@ -1,0 +1,139 @@
+// Package atomicfile replaces files so that a crash leaves the old or the new
+// content. A replacement keeps the file's owner and any symbolic link to it.
+package atomicfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	// Private is the mode of a file that holds keys or configuration.
+	Private fs.FileMode = 0o600
+	// Public is the mode of a file that any user may read.
+	Public fs.FileMode = 0o644
+
+	groupPermissions fs.FileMode = 0o070
+	otherPermissions fs.FileMode = 0o007
+	maxLinkCount                 = 40
+)
+
+// File is a temporary file that replaces its destination on Commit.
+type File struct {
+	*os.File
+	// destination is not a symbolic link.
+	destination string
+}
+
+// Write replaces the file at path with content.
+func Write(path string, content []byte, mode fs.FileMode) error {
+	return writeLike(path, path, content, mode)
+}
+
+// WriteCompanion is Write for a private file that takes the owner of the file at primaryPath.
+func WriteCompanion(path, primaryPath string, content []byte) error {
+	return writeLike(path, primaryPath, content, Private)
+}
+
+// CreateCompanion creates an empty file with the owner of the file at
+// primaryPath, unless path exists. It suits a lock file, which must never be replaced.
+func CreateCompanion(path, primaryPath string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, Private)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := errors.Join(copyAccess(file, primaryPath, Private), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// Create starts a replacement of the file at path. The caller must call Discard.
+func Create(path string, mode fs.FileMode) (*File, error) { return createLike(path, path, mode) }
+
+// Commit syncs the content, renames it over the destination and syncs the directory.
+func (f *File) Commit() error {
+	if err := errors.Join(f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), f.destination); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(f.destination))
+}
+
+// Discard removes the temporary file. It has no effect after Commit.
+func (f *File) Discard() {
+	_ = f.Close()
+	_ = os.Remove(f.Name())
+}
+
+func writeLike(path, modelPath string, content []byte, mode fs.FileMode) error {
+	file, err := createLike(path, modelPath, mode)
+	if err != nil {
+		return err
+	}
+	defer file.Discard()
+	if _, err = file.Write(content); err == nil {
+		err = file.Commit()
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+func createLike(path, modelPath string, mode fs.FileMode) (*File, error) {
+	destination, err := resolveLinks(path)
+	if err != nil {
+		return nil, fmt.Errorf("write %s: %w", path, err)
+	}
+	temporary, err := os.CreateTemp(filepath.Dir(destination), "."+filepath.Base(destination)+".*")
+	if err != nil {
+		return nil, fmt.Errorf("write %s: %w", path, err)
+	}
+	file := &File{File: temporary, destination: destination}
+	if err := copyAccess(temporary, modelPath, mode); err != nil {
+		file.Discard()
+		return nil, fmt.Errorf("write %s: %w", path, err)
+	}
+	return file, nil
+}
+
+// resolveLinks returns the regular file, existing or not, that path leads to.
+func resolveLinks(path string) (string, error) {
+	var links []fs.FileInfo
+	for len(links) <= maxLinkCount {
+		// Split does not clean the path, in which ".." may follow a link.
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(directory + ".")
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(directory, name)
+		info, err := os.Lstat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return path, checkLinkOwners(links, directory)
+		case err != nil:
+			return "", err
+		case info.Mode().IsRegular():
+			return path, checkLinkOwners(links, path)
+		case info.Mode()&fs.ModeSymlink == 0:
+			return "", fmt.Errorf("%s is not a regular file", path)
+		}
+		links = append(links, info)
+		if path, err = os.Readlink(path); err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(path) {
+			path = directory + string(filepath.Separator) + path
+		}
+	}
+	return "", fmt.Errorf("more than %d symbolic links", maxLinkCount)
+}

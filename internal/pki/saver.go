@@ -1,0 +1,138 @@
+package pki
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+)
+
+const saveRetryInterval = time.Second
+
+// Saver keeps a credentials file current for a long-running process. It repeats
+// a failed write until one succeeds, because a restart with the superseded
+// certificate may be refused. It is safe for concurrent use.
+type Saver struct {
+	path   string
+	logger *slog.Logger
+
+	// writeMutex serializes writes, and is taken before mutex.
+	writeMutex sync.Mutex
+	// saved is the argument of Save that was last written, or the initial credentials.
+	saved *Credentials
+	// isFailing is set from a failed write until the next successful one.
+	isFailing bool
+
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	// latest is the last argument of Save. The file is current if it equals saved.
+	latest *Credentials
+	// timer is not nil while a write is scheduled.
+	timer    *time.Timer
+	isClosed bool
+}
+
+// NewSaver returns a Saver for the file at path, from which initial was loaded.
+// With an empty path it saves nothing.
+func NewSaver(path string, initial *Credentials, logger *slog.Logger) *Saver {
+	return &Saver{path: path, logger: logger, saved: initial, latest: initial, isClosed: path == ""}
+}
+
+// Save writes credentials in the background. It never blocks on the disk.
+func (s *Saver) Save(credentials *Credentials) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.latest = credentials
+		s.scheduleWrite(0)
+	}
+}
+
+// Flush writes any unsaved credentials now. It logs and repeats a failed write.
+func (s *Saver) Flush() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	latest := s.latest
+	if s.timer != nil {
+		s.timer.Stop()
+		s.timer = nil
+	}
+	s.mutex.Unlock()
+	if latest == s.saved {
+		return
+	}
+	if err := s.writeFile(latest); err != nil {
+		if !s.isFailing {
+			s.logger.Warn("cannot update the credentials file; retrying", "path", s.path, "error", err)
+		}
+		s.isFailing = true
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.scheduleWrite(saveRetryInterval)
+		return
+	}
+	if s.isFailing {
+		s.logger.Info("updated the credentials file", "path", s.path)
+	}
+	s.saved = latest
+	s.isFailing = false
+}
+
+// Close makes a last attempt to write any unsaved credentials, and ends the retries.
+func (s *Saver) Close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.Flush()
+}
+
+// scheduleWrite requires mutex.
+func (s *Saver) scheduleWrite(delay time.Duration) {
+	if s.timer == nil && !s.isClosed {
+		s.timer = time.AfterFunc(delay, s.Flush)
+	}
+}
+
+// writeFile reads the file again, because other processes may share it. It
+// restores a file that is missing or damaged.
+func (s *Saver) writeFile(latest *Credentials) error {
+	stored, err := LoadCredentials(s.path)
+	_, isReadError := errors.AsType[*fs.PathError](err)
+	switch {
+	case isReadError && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case err != nil:
+		return latest.Save(s.path)
+	case !stored.Key.Equal(latest.Key):
+		s.logger.Warn("the credentials file holds another key and is left unchanged", "path", s.path)
+		return nil
+	}
+	return mergeCredentials(s.saved, latest, stored).Save(s.path)
+}
+
+// mergeCredentials returns latest with the changes that another process has made to stored since base.
+func mergeCredentials(base, latest, stored *Credentials) *Credentials {
+	merged := *latest
+	_, storedExpiry, _ := stored.ReadValidity()
+	_, latestExpiry, _ := latest.ReadValidity()
+	isStoredRenewed := !equalDER(stored.Chain, base.Chain)
+	if isStoredRenewed && (storedExpiry.After(latestExpiry) || equalDER(latest.Chain, base.Chain)) {
+		merged.Chain = stored.Chain
+	}
+	if isStoredRenewed || !equalDER(stored.Roots, base.Roots) {
+		merged.Roots = MergeDER(latest.Roots, stored.Roots)
+	}
+	merged.RevokedIssuers = MergeDER(latest.RevokedIssuers, stored.RevokedIssuers)
+	if slices.Equal(latest.Controllers, base.Controllers) {
+		merged.Controllers = stored.Controllers
+	}
+	if slices.Equal(latest.Routers, base.Routers) {
+		merged.Routers = stored.Routers
+	}
+	return &merged
+}
+
+func equalDER(first, second [][]byte) bool { return slices.EqualFunc(first, second, slices.Equal) }
