@@ -29,7 +29,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/hugepage"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -65,6 +64,7 @@ type Controller struct {
 
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
+	saver       *pki.Saver
 	listener    net.Listener
 	apiServer   *http.Server
 	// metricsAddress is empty if there is no metrics listener.
@@ -97,6 +97,8 @@ func Start(options Options) (*Controller, error) {
 	c := &Controller{options: options, store: store.New()}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.credentials.Store(options.Credentials)
+	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
+	c.closers = append(c.closers, c.saver.Close)
 	for _, step := range []func() error{c.startConsensus, c.startAudit, c.startServices, c.startListener, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
@@ -104,11 +106,6 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
-	c.workers.Go(func() {
-		if err := hugepage.AdviseHeap(c.lifetime); err != nil {
-			options.Logger.Info("the heap stays on small pages", "error", err)
-		}
-	})
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
 	return c, nil
 }

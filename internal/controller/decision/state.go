@@ -1,0 +1,116 @@
+package decision
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Blocks is an immutable set of identities that are denied without a commit.
+type Blocks struct {
+	identities map[ids.Identity]struct{}
+}
+
+// NewBlocks returns the set of identities.
+func NewBlocks(identities []ids.Identity) *Blocks {
+	blocks := &Blocks{identities: make(map[ids.Identity]struct{}, len(identities))}
+	for _, id := range identities {
+		blocks.identities[id] = struct{}{}
+	}
+	return blocks
+}
+
+// Contains reports whether id is blocked.
+func (b *Blocks) Contains(id ids.Identity) bool {
+	_, found := b.identities[id]
+	return found
+}
+
+// All yields the blocked identities in no particular order.
+func (b *Blocks) All() iter.Seq[ids.Identity] { return maps.Keys(b.identities) }
+
+// State is everything that one decision depends on.
+type State struct {
+	Status   lease.Status
+	Snapshot *store.Snapshot
+	Blocks   *Blocks
+	// limits is zero unless ReadState has copied it from Snapshot.
+	limits lease.Limits
+}
+
+// Limits returns the committed limits.
+func (s *State) Limits() lease.Limits {
+	if s.limits.SessionTTL != 0 {
+		return s.limits
+	}
+	return lease.Limits{SessionTTL: s.Snapshot.SessionTTL(), MaxIsolation: s.Snapshot.MaxIsolation()}
+}
+
+// CheckLease applies the degraded-mode table to operation.
+func (s *State) CheckLease(operation lease.Operation) error {
+	return lease.Check(operation, s.Status, s.Limits())
+}
+
+// NewError returns an error that was decided at the snapshot's index.
+func (s *State) NewError(code apierror.Code, format string, arguments ...any) error {
+	err := apierror.New(code, format, arguments...)
+	err.Index = s.Snapshot.Index()
+	return err
+}
+
+// NewDevice describes the holder of a verified client certificate.
+func NewDevice(peer pki.Peer) (*wirev1.Device, error) {
+	if peer.Role != pki.RoleIdentity {
+		return nil, apierror.New(apierror.Unauthenticated, "certificate role is %q, expected %q", peer.Role, pki.RoleIdentity)
+	}
+	return &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}, nil
+}
+
+// AuthenticateDevice checks a presented key against committed state and blocks.
+func (s *State) AuthenticateDevice(device *wirev1.Device) (store.Identity, error) {
+	client := Party{ID: ids.Identity(device.GetIdentityId()), KeyPrefix: token.KeyPrefix(device.GetPublicKey())}
+	identity, found := s.Snapshot.Identity(client.ID)
+	if !found {
+		return store.Identity{}, s.NewError(apierror.Unauthenticated, "identity_id=%d does not exist", client.ID)
+	}
+	// An Access holds only a prefix of the key, which does not authenticate.
+	if !identity.HasKey(device.PublicKey) {
+		return store.Identity{}, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of identity %q", identity.Name)
+	}
+	if err := s.Authorize(&Access{Client: client}, ""); err != nil {
+		return store.Identity{}, err
+	}
+	return identity, s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs))
+}
+
+// AuthenticateRouter checks a router's certificate against committed state.
+func (s *State) AuthenticateRouter(peer pki.Peer) (*apiv1.Router, error) {
+	router := s.Snapshot.Router(ids.Router(peer.ID))
+	switch {
+	case peer.Role != pki.RoleRouter:
+		return nil, s.NewError(apierror.Unauthenticated, "certificate role is %q, expected %q", peer.Role, pki.RoleRouter)
+	case router == nil:
+		return nil, s.NewError(apierror.Unauthenticated, "router %q does not exist", peer.Name)
+	case !bytes.Equal(router.PublicKey, peer.PublicKey):
+		return nil, s.NewError(apierror.Unauthenticated, "the key is not the enrolled key of router %q", router.Name)
+	}
+	return router, s.checkCertificateExpiry(router.Name, peer.NotAfter)
+}
+
+// Without cluster time the lease table allows only operations that issue nothing.
+func (s *State) checkCertificateExpiry(name string, expiry time.Time) error {
+	if now := s.Status.ClusterTime; !now.IsZero() && now.After(expiry) {
+		return s.NewError(apierror.Unauthenticated, "the certificate of %q expired at %s", name, expiry.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
