@@ -1,6 +1,6 @@
 // Package token signs and verifies everything that outlives one connection:
-// session tokens, time beacons, login proofs, tickets, disk counters and
-// cluster epochs. It reads no clock and holds no state.
+// session tokens, statements, key sets, passes, time beacons, login proofs, disk
+// counters and cluster epochs. It reads no clock and holds no state.
 package token
 
 import (
@@ -10,6 +10,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,10 +25,15 @@ import (
 const (
 	// MaxSessionLifetime is the greatest session TTL that a cluster can have.
 	MaxSessionLifetime = 10 * time.Minute
-	// MaxSessionSize bounds an encoded session token, in bytes.
-	MaxSessionSize = 2048
+	// MaxSessionSize bounds an encoded session token, in bytes. It has room for
+	// the most attributes that an identity can have. A usual token has 600 bytes.
+	MaxSessionSize = 24 << 10
+	// MaxListedServices bounds the services that a token lists. Any other needs a Grant.
+	MaxListedServices = 256
+	// MaxNonceSize bounds the nonce that a token or a TimeStatement repeats.
+	MaxNonceSize = 32
 
-	sessionVersion = 1
+	sessionVersion = 2
 )
 
 // KeyID names one of a controller's signing keys.
@@ -60,8 +67,8 @@ type SigningKey struct {
 // KeyResolver returns the committed public key with the given ID, or nil.
 type KeyResolver func(KeyID) ed25519.PublicKey
 
-// Session is the content of a session token. Times are cluster time, and a
-// token rounds them down to seconds.
+// Session is the content of a session token. Times are cluster time. A token
+// rounds IssuedAt down to milliseconds, and ExpiresAt to seconds.
 type Session struct {
 	ClusterID    string
 	IdentityID   ids.Identity
@@ -72,8 +79,22 @@ type Session struct {
 	Index     uint64
 	IssuedAt  time.Time
 	ExpiresAt time.Time
+	// ServiceIDs is ascending, and holds services that the identity may dial.
+	// IssueSession lists the first MaxListedServices.
+	ServiceIDs []ids.Service
+	Attributes []string
+	IsStaff    bool
+	// Nonce repeats the login's. With it, IssuedAt and KeySetHash are as current as a TimeStatement.
+	Nonce      []byte
+	KeySetHash []byte
 	// KeyID is set by ParseSession and VerifySession.
 	KeyID KeyID
+}
+
+// ListsService reports whether the token allows a dial of service without a grant.
+func (s *Session) ListsService(service ids.Service) bool {
+	_, isListed := slices.BinarySearch(s.ServiceIDs, service)
+	return isListed
 }
 
 // sessionClaims holds times as Unix seconds.
@@ -91,6 +112,42 @@ type sessionClaims struct {
 	Confirmation struct {
 		Key string `json:"kid"`
 	} `json:"cnf"`
+	IssuedAtMs int64 `json:"iatms"`
+	// Services holds the differences between ascending IDs, as varints.
+	Services   []byte   `json:"svc,omitempty"`
+	Attributes []string `json:"attr,omitempty"`
+	IsStaff    bool     `json:"staff,omitempty"`
+	Nonce      []byte   `json:"nonce,omitempty"`
+	KeySetHash []byte   `json:"ksh,omitempty"`
+}
+
+func encodeServiceIDs(services []ids.Service) ([]byte, error) {
+	services = services[:min(len(services), MaxListedServices)]
+	encoded := make([]byte, 0, 2*len(services))
+	var previous ids.Service
+	for _, service := range services {
+		if service <= previous {
+			return nil, fmt.Errorf("service IDs are not ascending: %d follows %d", service, previous)
+		}
+		encoded = binary.AppendUvarint(encoded, uint64(service-previous))
+		previous = service
+	}
+	return encoded, nil
+}
+
+func decodeServiceIDs(encoded []byte) ([]ids.Service, error) {
+	var services []ids.Service
+	var service uint64
+	for len(encoded) > 0 {
+		difference, size := binary.Uvarint(encoded)
+		if size <= 0 || difference == 0 || difference > math.MaxUint32-service || len(services) == MaxListedServices {
+			return nil, fmt.Errorf("svc is invalid at index %d", len(services))
+		}
+		service += difference
+		services = append(services, ids.Service(service))
+		encoded = encoded[size:]
+	}
+	return services, nil
 }
 
 // Expiry is checked by CheckExpiry, against cluster time.
@@ -102,6 +159,13 @@ var sessionParser = jwt.NewParser(
 
 // IssueSession returns session as an EdDSA JWT.
 func IssueSession(key SigningKey, session Session) (string, error) {
+	if len(session.Nonce) > MaxNonceSize {
+		return "", apierror.New(apierror.InvalidArgument, "nonce is too large: size=%d limit=%d", len(session.Nonce), MaxNonceSize)
+	}
+	services, err := encodeServiceIDs(session.ServiceIDs)
+	if err != nil {
+		return "", err
+	}
 	claims := &sessionClaims{
 		Issuer:     session.ClusterID,
 		Subject:    session.IdentityName,
@@ -110,6 +174,12 @@ func IssueSession(key SigningKey, session Session) (string, error) {
 		Version:    sessionVersion,
 		IdentityID: uint32(session.IdentityID),
 		Index:      session.Index,
+		IssuedAtMs: session.IssuedAt.UnixMilli(),
+		Services:   services,
+		Attributes: session.Attributes,
+		IsStaff:    session.IsStaff,
+		Nonce:      session.Nonce,
+		KeySetHash: session.KeySetHash,
 	}
 	encoding := base64.RawURLEncoding
 	claims.Confirmation.Key = encoding.EncodeToString(session.PublicKey)
@@ -118,7 +188,7 @@ func IssueSession(key SigningKey, session Session) (string, error) {
 		return "", err
 	}
 	// Joining the segments here avoids the library's header map and copies.
-	encoded := encoding.AppendEncode(make([]byte, 0, 512), []byte(`{"alg":"EdDSA","kid":"`+key.ID.String()+`","typ":"JWT"}`))
+	encoded := encoding.AppendEncode(make([]byte, 0, len(payload)*4/3+192), []byte(`{"alg":"EdDSA","kid":"`+key.ID.String()+`","typ":"JWT"}`))
 	encoded = encoding.AppendEncode(append(encoded, '.'), payload)
 	return string(encoding.AppendEncode(append(encoded, '.'), ed25519.Sign(key.Private, encoded))), nil
 }
@@ -179,8 +249,12 @@ func decodeSession(parsed *jwt.Token, claims *sessionClaims) (Session, error) {
 	if err != nil || len(publicKey) != ed25519.PublicKeySize {
 		return Session{}, errors.New("cnf.kid is not an Ed25519 key")
 	}
-	if claims.IssuedAt == 0 || claims.ExpiresAt == 0 {
-		return Session{}, errors.New("iat or exp is missing")
+	if claims.IssuedAtMs == 0 || claims.ExpiresAt == 0 {
+		return Session{}, errors.New("iatms or exp is missing")
+	}
+	services, err := decodeServiceIDs(claims.Services)
+	if err != nil {
+		return Session{}, err
 	}
 	return Session{
 		ClusterID:    claims.Issuer,
@@ -188,8 +262,13 @@ func decodeSession(parsed *jwt.Token, claims *sessionClaims) (Session, error) {
 		IdentityName: claims.Subject,
 		PublicKey:    publicKey,
 		Index:        claims.Index,
-		IssuedAt:     time.Unix(claims.IssuedAt, 0),
+		IssuedAt:     time.UnixMilli(claims.IssuedAtMs),
 		ExpiresAt:    time.Unix(claims.ExpiresAt, 0),
+		ServiceIDs:   services,
+		Attributes:   claims.Attributes,
+		IsStaff:      claims.IsStaff,
+		Nonce:        claims.Nonce,
+		KeySetHash:   claims.KeySetHash,
 		KeyID:        keyID,
 	}, nil
 }

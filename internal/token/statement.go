@@ -12,10 +12,16 @@ import (
 // Each kind of statement has its own versioned prefix, so that a signature is
 // never valid for another kind, for a JWT or for a TLS handshake.
 const (
-	beaconDomain       = "holdfast beacon v1\x00"
-	loginDomain        = "holdfast login v1\x00"
-	diskCounterDomain  = "holdfast disk counter v1\x00"
-	clusterEpochDomain = "holdfast cluster epoch v1\x00"
+	beaconDomain            = "holdfast beacon v1\x00"
+	loginDomain             = "holdfast login v1\x00"
+	diskCounterDomain       = "holdfast disk counter v1\x00"
+	clusterEpochDomain      = "holdfast cluster epoch v1\x00"
+	listenerDomain          = "holdfast listener v1\x00"
+	listenerStatementDomain = "holdfast listener statement v1\x00"
+	grantDomain             = "holdfast grant v1\x00"
+	timeDomain              = "holdfast time v1\x00"
+	keySetDomain            = "holdfast key set v1\x00"
+	handshakeDomain         = "holdfast handshake v1\x00"
 )
 
 // encodeStatement is unambiguous because each domain has a fixed field count.
@@ -94,4 +100,32 @@ func VerifyClusterEpoch(publicKey ed25519.PublicKey, clusterID string, epoch *wi
 
 func encodeClusterEpoch(clusterID string, epoch *wirev1.ClusterEpoch) []byte {
 	return encodeStatement(clusterEpochDomain, clusterID, epoch.GetId(), epoch.GetNumber(), uint64(epoch.GetSignerId()))
+}
+
+// SignListener returns a host's proof that handshakeKey belongs to its listener for service.
+func SignListener(key ed25519.PrivateKey, clusterID, service string, binding ids.Binding, handshakeKey []byte) []byte {
+	return ed25519.Sign(key, encodeListener(clusterID, service, binding, handshakeKey))
+}
+
+// VerifyListener reports whether signature is publicKey's SignListener.
+func VerifyListener(publicKey ed25519.PublicKey, clusterID, service string, binding ids.Binding, handshakeKey, signature []byte) bool {
+	return verifyStatement(publicKey, encodeListener(clusterID, service, binding, handshakeKey), signature)
+}
+
+func encodeListener(clusterID, service string, binding ids.Binding, handshakeKey []byte) []byte {
+	return append(encodeStatement(listenerDomain, clusterID, handshakeKey, uint64(binding), uint64(len(handshakeKey))), service...)
+}
+
+// SignHandshakeKey returns a device's proof that it holds handshakeKey, for as long as session is valid.
+func SignHandshakeKey(key ed25519.PrivateKey, clusterID, session string, handshakeKey []byte) []byte {
+	return ed25519.Sign(key, encodeHandshakeKey(clusterID, session, handshakeKey))
+}
+
+// VerifyHandshakeKey reports whether signature is publicKey's SignHandshakeKey.
+func VerifyHandshakeKey(publicKey ed25519.PublicKey, clusterID, session string, handshakeKey, signature []byte) bool {
+	return verifyStatement(publicKey, encodeHandshakeKey(clusterID, session, handshakeKey), signature)
+}
+
+func encodeHandshakeKey(clusterID, session string, handshakeKey []byte) []byte {
+	return append(encodeStatement(handshakeDomain, clusterID, handshakeKey, uint64(len(handshakeKey))), session...)
 }

@@ -2,11 +2,9 @@ package token
 
 import (
 	"bytes"
-	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
+	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -16,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -27,8 +26,8 @@ var (
 	testSession    = Session{
 		ClusterID: testCluster, IdentityID: 7, IdentityName: `scanner "7"`, PublicKey: getPublicKey(newKey(2)), Index: 1<<60 + 1,
 		IssuedAt: testTime, ExpiresAt: testTime.Add(time.Minute), KeyID: testSigningKey.ID,
+		ServiceIDs: []ids.Service{1, 300, math.MaxUint32}, Attributes: []string{"dock"}, IsStaff: true, Nonce: []byte{1}, KeySetHash: []byte{2},
 	}
-	testTicket = &wirev1.Ticket{ControllerId: 1, IngressId: 2, Sequence: 3, Epoch: 4, Paths: []*wirev1.Path{{Routers: []uint32{2, 9, 5}}}}
 )
 
 func newKey(seed byte) ed25519.PrivateKey {
@@ -49,12 +48,6 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
-}
-
-func deriveTestKey(ownSeed, peerSeed byte, clusterID string) *TicketKey {
-	own := must(ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{ownSeed}, 32)))
-	peer := must(ecdh.X25519().NewPrivateKey(bytes.Repeat([]byte{peerSeed}, 32)))
-	return must(DeriveTicketKey(own, peer.PublicKey().Bytes(), clusterID))
 }
 
 func TestSessionVerifiesWithStockLibrary(t *testing.T) {
@@ -147,23 +140,6 @@ func merge[M proto.Message](original, change M) M {
 	return result
 }
 
-func TestTicket(t *testing.T) {
-	sealed, egressKey := deriveTestKey(1, 2, testCluster).Seal(testTicket), deriveTestKey(2, 1, testCluster)
-	if !egressKey.Verify(sealed) || !proto.Equal(must(ParseTicket(sealed)), testTicket) {
-		t.Fatal("the egress refused or misread a valid ticket")
-	}
-	if deriveTestKey(3, 1, testCluster).Verify(sealed) || deriveTestKey(2, 1, "cluster-b").Verify(sealed) {
-		t.Error("another egress or cluster accepted the ticket")
-	}
-	for bit := range 8 * len(sealed) {
-		altered := bytes.Clone(sealed)
-		altered[bit/8] ^= 1 << (bit % 8)
-		if egressKey.Verify(altered) || egressKey.Verify(sealed[:bit/8]) {
-			t.Fatalf("accepted a ticket that was altered or truncated at bit %d", bit)
-		}
-	}
-}
-
 func FuzzVerifySession(f *testing.F) {
 	valid := must(IssueSession(testSigningKey, testSession))
 	f.Add(valid)
@@ -175,45 +151,9 @@ func FuzzVerifySession(f *testing.F) {
 	})
 }
 
-func TestTicketMACIsHMAC(t *testing.T) {
-	key := deriveTestKey(1, 2, testCluster)
-	var content []byte
-	for size := range 600 {
-		reference := hmac.New(sha256.New, key.secret[:])
-		reference.Write(content)
-		if mac, expected := key.computeMAC(content), reference.Sum(nil)[:ticketMACSize]; !bytes.Equal(mac[:], expected) {
-			t.Fatalf("size=%d: mac=%x, expected %x", size, mac, expected)
-		}
-		content = append(content, byte(size))
-	}
-}
-
-func FuzzParseTicket(f *testing.F) {
-	key := deriveTestKey(1, 2, testCluster)
-	valid := key.Seal(testTicket)
-	f.Add(valid)
-	f.Fuzz(func(t *testing.T, sealed []byte) {
-		if key.Verify(sealed) && !bytes.Equal(sealed, valid) {
-			t.Errorf("accepted a ticket that was never sealed: %x", sealed)
-		}
-		if ticket, err := ParseTicket(sealed); (ticket == nil) == (err == nil) {
-			t.Errorf("ticket = %v, error = %v, expected exactly one", ticket, err)
-		}
-	})
-}
-
 func BenchmarkIssueSession(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		must(IssueSession(testSigningKey, testSession))
-	}
-}
-
-func BenchmarkSealAndVerifyTicket(b *testing.B) {
-	key := deriveTestKey(1, 2, testCluster)
-	for b.Loop() {
-		if !key.Verify(key.Seal(testTicket)) {
-			b.Fatal("the ticket is invalid")
-		}
 	}
 }
