@@ -51,7 +51,8 @@ type Header struct {
 	Incarnation ids.Incarnation
 	// Binding names the listener.
 	Binding ids.Binding
-	// Identity is the dialing identity. It and Sequence are 0 in a KindMessage.
+	// Identity is the dialing identity. It and Sequence are 0 in a KindMessage, except
+	// in a NoListener, which repeats those of the frame that it answers.
 	Identity ids.Identity
 	Sequence uint64
 
@@ -199,7 +200,10 @@ const (
 	RouteBoth
 )
 
-const openBit = 0x80
+const (
+	openBit   = 0x80
+	repeatBit = 0x40
+)
 
 // ChannelHeader precedes the segment of a FrameChannel.
 type ChannelHeader struct {
@@ -209,9 +213,12 @@ type ChannelHeader struct {
 	Route Route
 	// IsOpen says that the segment travels as a KindOpen. The first frame of a channel
 	// creates its circuit, and must be an open. Service and Binding are set only in an open.
-	IsOpen  bool
-	Service ids.Service
-	Binding ids.Binding
+	IsOpen bool
+	// IsRepeat marks every open of a channel after the first. It never creates a
+	// circuit, so a channel that the ingress has refused stays refused.
+	IsRepeat bool
+	Service  ids.Service
+	Binding  ids.Binding
 }
 
 // Append appends the encoding of h to buffer.
@@ -220,7 +227,11 @@ func (h *ChannelHeader) Append(buffer []byte) []byte {
 	if !h.IsOpen {
 		return append(buffer, byte(h.Route))
 	}
-	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(h.Route)|openBit), uint32(h.Service))
+	route := byte(h.Route) | openBit
+	if h.IsRepeat {
+		route |= repeatBit
+	}
+	buffer = binary.BigEndian.AppendUint32(append(buffer, route), uint32(h.Service))
 	return binary.BigEndian.AppendUint64(buffer, uint64(h.Binding))
 }
 
@@ -230,8 +241,9 @@ func (h *ChannelHeader) Parse(frame []byte) (segment []byte, err error) {
 	input := cryptobyte.String(frame)
 	var route uint8
 	isValid := readUvarint(&input, &h.Channel) && input.ReadUint8(&route)
-	h.Route = Route(route &^ openBit)
+	h.Route = Route(route &^ (openBit | repeatBit))
 	h.IsOpen = route&openBit != 0
+	h.IsRepeat = h.IsOpen && route&repeatBit != 0
 	if isValid && h.IsOpen {
 		isValid = input.ReadUint32((*uint32)(&h.Service)) && input.ReadUint64((*uint64)(&h.Binding))
 	}
