@@ -1,0 +1,226 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+)
+
+const (
+	// connectTimeout is half of a dial's default timeout, which leaves time for another host.
+	connectTimeout = 5 * time.Second
+	// maxConnections is just below the 28,232 ephemeral ports that Linux has for one target.
+	maxConnections = 28000
+)
+
+// Conn is an incoming overlay connection that awaits Confirm or Reject.
+// Pipe also uses its Abort, CloseWrite and WaitReadable methods if it has them.
+type Conn interface {
+	net.Conn
+	// Network is "tcp" or "udp". A "udp" Conn keeps datagram boundaries.
+	Network() string
+	// Destination is the HOST:PORT that the client dialed, or "".
+	Destination() string
+	PeerName() string
+	PeerAttributes() []string
+	// Confirm completes the client's dial.
+	Confirm() error
+	// Reject refuses the client's dial, which may then try another host.
+	Reject(cause error) error
+	// Done is closed when the connection is reset.
+	Done() <-chan struct{}
+}
+
+// Options configures a Backend.
+type Options struct {
+	// Service is the service's name, for the PROXY header.
+	Service string
+	// Target is HOST:PORT or udp://HOST:PORT. It must be empty if and only if Forward is set.
+	Target string
+	// Forward connects to the destination that the client dialed.
+	Forward bool
+	// GetRanges returns the service's current addresses and ports. Forward requires it.
+	GetRanges func() (addresses, ports []string)
+	// ProxyProtocol puts a PROXY protocol v2 header before each stream and each datagram.
+	ProxyProtocol bool
+	// HealthInterval separates health checks. 0 disables them.
+	HealthInterval time.Duration
+	// HealthURL, if set, must answer GET with a status below 400. It replaces the default check.
+	HealthURL string
+	// Dial, if set, replaces the operating system's sockets.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Backend connects the incoming connections of one service to their server. It is safe for concurrent use.
+type Backend struct {
+	options Options
+	// target is zero if options.Forward is set, and forwarding is nil otherwise.
+	target     address.Target
+	forwarding *forwarding
+	capacity   int
+	// connectFailures starts a health check before the interval has elapsed.
+	connectFailures chan struct{}
+
+	// mutex guards the fields below. No other lock is taken under it.
+	mutex sync.Mutex
+	// admittedCount is the sum of admittedByCaller, which includes connections that are still connecting.
+	admittedCount    int
+	admittedByCaller map[string]int
+	// establishedCount counts the connections that the server has accepted and that are still open.
+	establishedCount int
+}
+
+// NewBackend returns an error if options.Target is invalid.
+func NewBackend(options Options) (*Backend, error) {
+	backend := &Backend{
+		options: options, capacity: getDescriptorLimit(maxConnections),
+		connectFailures: make(chan struct{}, 1), admittedByCaller: map[string]int{},
+	}
+	if options.Forward {
+		if options.Target != "" || options.GetRanges == nil {
+			return nil, errors.New("forwarding takes the service's ranges and no target")
+		}
+		backend.forwarding = &forwarding{getRanges: options.GetRanges, open: map[*forwardedConn]struct{}{}}
+		return backend, nil
+	}
+	var err error
+	if backend.target, err = address.ParseTarget(options.Target); err != nil {
+		return nil, fmt.Errorf("target %w", err)
+	}
+	return backend, nil
+}
+
+// Serve connects client to its server, confirms it, and relays data until both have ended.
+// Otherwise it rejects client, having delivered nothing. The end of ctx aborts both.
+// The result is for logging: both ends have already been told.
+func (b *Backend) Serve(ctx context.Context, client Conn) error {
+	if !b.admit(client.PeerName()) {
+		return reject(client, apierror.New(apierror.Overloaded, "identity=%q has its share of the host's limit=%d connections", client.PeerName(), b.capacity))
+	}
+	defer b.release(client.PeerName())
+	server, err := b.connect(ctx, client)
+	if err != nil {
+		return reject(client, err)
+	}
+	b.addEstablished(1)
+	defer b.addEstablished(-1)
+	abort := func() {
+		Abort(server)
+		Abort(client)
+	}
+	defer context.AfterFunc(ctx, abort)()
+	if b.forwarding != nil {
+		defer b.forwarding.track(client, abort)()
+	}
+
+	var header []byte
+	if b.options.ProxyProtocol {
+		header, err = formatProxyHeader(b.options.Service, client, server)
+	}
+	if err == nil && len(header) > 0 && client.Network() == address.TCP {
+		_, err = server.Write(header)
+	}
+	if err != nil {
+		Abort(server)
+		return reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
+	}
+	if err := client.Confirm(); err != nil {
+		abort()
+		return err
+	}
+	if client.Network() == address.UDP {
+		return pipeDatagrams(client, server, header)
+	}
+	return Pipe(client, server)
+}
+
+// ErrNotServed matches the result of Serve for a client that it rejected.
+var ErrNotServed = errors.New("connection rejected")
+
+func reject(client Conn, cause error) error {
+	_ = client.Reject(cause)
+	return fmt.Errorf("%w: %w", ErrNotServed, cause)
+}
+
+// admit lets a caller hold twice as many connections as remain free, so that one caller cannot take all.
+func (b *Backend) admit(caller string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.admittedByCaller[caller] >= 2*(b.capacity-b.admittedCount) {
+		return false
+	}
+	b.admittedByCaller[caller]++
+	b.admittedCount++
+	return true
+}
+
+func (b *Backend) release(caller string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.admittedCount--
+	if b.admittedByCaller[caller]--; b.admittedByCaller[caller] == 0 {
+		delete(b.admittedByCaller, caller)
+	}
+}
+
+func (b *Backend) addEstablished(delta int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.establishedCount += delta
+}
+
+func (b *Backend) hasEstablished() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.establishedCount > 0
+}
+
+func (b *Backend) connect(ctx context.Context, client Conn) (net.Conn, error) {
+	target, err := b.selectTarget(client)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	go func() {
+		select {
+		case <-client.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	server, err := b.dial(ctx, target)
+	if err != nil {
+		select {
+		case b.connectFailures <- struct{}{}:
+		default:
+		}
+		return nil, apierror.New(apierror.Rejected, "the host cannot reach its target: %v", err)
+	}
+	SetResetOnClose(server, true)
+	return server, nil
+}
+
+func (b *Backend) dial(ctx context.Context, target address.Target) (net.Conn, error) {
+	if b.options.Dial != nil {
+		return b.options.Dial(ctx, target.Network, target.Address)
+	}
+	return (&net.Dialer{KeepAliveConfig: KeepAlive}).DialContext(ctx, target.Network, target.Address)
+}
+
+func (b *Backend) selectTarget(client Conn) (address.Target, error) {
+	if !b.options.Forward {
+		if client.Network() != b.target.Network {
+			// Another host of the service may serve that network.
+			return address.Target{}, apierror.New(apierror.Rejected, "the client dialed network=%s and the host's target has network=%s", client.Network(), b.target.Network)
+		}
+		return b.target, nil
+	}
+	return b.forwarding.selectTarget(client)
+}

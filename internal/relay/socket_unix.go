@@ -1,0 +1,73 @@
+//go:build unix
+
+package relay
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// readSocket holds the buffer only during the system call, unless that returns data.
+func (b *readBuffer) readSocket(conn net.Conn) (data []byte, isSocket bool, err error) {
+	_, isStream := conn.(*net.TCPConn)
+	if _, isDatagram := conn.(*net.UDPConn); !isStream && !isDatagram {
+		return nil, false, nil
+	}
+	rawConn, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, true, err
+	}
+	var byteCount int
+	var readError error
+	err = rawConn.Read(func(descriptor uintptr) (isDone bool) {
+		for readError = syscall.EINTR; errors.Is(readError, syscall.EINTR); {
+			byteCount, readError = syscall.Read(int(descriptor), b.acquire())
+		}
+		if errors.Is(readError, syscall.EAGAIN) {
+			b.release()
+			return false
+		}
+		return true
+	})
+	switch {
+	case err != nil:
+		return nil, true, err
+	case readError != nil:
+		return nil, true, os.NewSyscallError("read", readError)
+	case byteCount == 0 && isStream:
+		return nil, true, io.EOF
+	}
+	return b.data[:byteCount], true, nil
+}
+
+func isDisconnectedSocket(conn net.Conn) bool {
+	socket, ok := conn.(*net.TCPConn)
+	if !ok {
+		return false
+	}
+	rawConn, err := socket.SyscallConn()
+	if err != nil {
+		return false
+	}
+	var peerError error
+	err = rawConn.Control(func(descriptor uintptr) { _, peerError = syscall.Getpeername(int(descriptor)) })
+	return err == nil && peerError != nil
+}
+
+// isICMPError reports whether a UDP socket's error describes one earlier datagram.
+func isICMPError(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) ||
+		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
+}
+
+// getDescriptorLimit returns the number of files that the process may open, at most limit.
+func getDescriptorLimit(limit int) int {
+	var resource syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &resource) != nil {
+		return limit
+	}
+	return int(min(resource.Cur, uint64(limit)))
+}
