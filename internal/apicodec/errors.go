@@ -3,6 +3,7 @@ package apicodec
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // ErrorCodeHeader holds the name of a failure's apierror.Code.
 const ErrorCodeHeader = "Holdfast-Error-Code"
+
+// maxMessageLength bounds, in characters, an error that quotes the request.
+const maxMessageLength = 8192
 
 // connectCodes gives OUTCOME_UNKNOWN a code that gRPC clients do not retry by default.
 var connectCodes = map[apierror.Code]connect.Code{
@@ -54,9 +58,10 @@ func EncodeError(err error) *connect.Error {
 	if !found {
 		connectCode = connect.CodeInternal
 	}
-	encoded := connect.NewError(connectCode, err)
+	encoded := connect.NewError(connectCode, fmt.Errorf("%.*s", maxMessageLength, err.Error()))
 	encoded.Meta().Set(ErrorCodeHeader, code.Error())
 	message := apierror.ToProto(err)
+	message.Message = fmt.Sprintf("%.*s", maxMessageLength, message.Message)
 	if delay := time.Duration(message.RetryAfterMs) * time.Millisecond; delay > 0 {
 		encoded.Meta().Set("Retry-After", strconv.Itoa(int((delay+time.Second-1)/time.Second)))
 	}

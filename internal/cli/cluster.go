@@ -23,7 +23,7 @@ func (a *application) newClusterCommand() *cobra.Command {
 
 func parseMember(text, metricsAddress string) (bootstrap.Member, error) {
 	fields := strings.Split(text, ",")
-	if len(fields) != 3 || checkAddress("member", fields[2]) != nil {
+	if len(fields) != 3 || !nodeconfig.IsAddress(fields[2]) {
 		return bootstrap.Member{}, newUsageError("--member=%q, expected %s", text, memberSyntax)
 	}
 	member := bootstrap.Member{Name: fields[0], Region: fields[1], Address: fields[2]}

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -60,42 +64,77 @@ func addManifestFlag(command *cobra.Command, paths *[]string) {
 func (a *application) readManifests(paths []string) (*apiv1.Transaction, error) {
 	merged := &apiv1.Transaction{}
 	for _, path := range paths {
-		files, err := listManifestFiles(path)
-		if err != nil {
-			return nil, asUsageError(err)
+		addManifests := a.addManifestFile
+		if isDirectory(path) {
+			addManifests = a.addManifestDirectory
 		}
-		for _, file := range files {
-			content, err := a.readInput(file)
-			if err != nil {
-				return nil, err
-			}
-			transaction, err := manifest.Parse(file, content)
-			if err != nil {
-				return nil, asUsageError(err)
-			}
-			merged.Puts = append(merged.Puts, transaction.Puts...)
-			merged.Assertions = append(merged.Assertions, transaction.Assertions...)
+		if err := addManifests(merged, path); err != nil {
+			return nil, asUsageError(err)
 		}
 	}
 	return merged, nil
 }
 
-func listManifestFiles(path string) ([]string, error) {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return []string{path}, nil //nolint:nilerr // readInput reports the error.
-	}
-	entries, err := os.ReadDir(path)
+func countOperations(transaction *apiv1.Transaction) int {
+	return len(transaction.Puts) + len(transaction.Assertions)
+}
+
+func (a *application) addManifestFile(merged *apiv1.Transaction, path string) error {
+	content, err := a.readInput(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var files []string
+	transaction, err := manifest.Parse(path, content)
+	if err != nil {
+		return err
+	}
+	merged.Puts = append(merged.Puts, transaction.Puts...)
+	merged.Assertions = append(merged.Assertions, transaction.Assertions...)
+	if count := countOperations(merged); count > store.MaxOperations {
+		return newUsageError("%s: the files have object_count=%d, above limit=%d", path, count, store.MaxOperations)
+	}
+	return nil
+}
+
+// addManifestDirectory warns of what it skips that the user may have expected to apply.
+func (a *application) addManifestDirectory(merged *apiv1.Transaction, directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	initialCount := countOperations(merged)
 	for _, entry := range entries {
-		if !entry.IsDir() && slices.Contains(manifestExtensions, strings.ToLower(filepath.Ext(entry.Name()))) {
-			files = append(files, filepath.Join(path, entry.Name()))
+		path := filepath.Join(directory, entry.Name())
+		switch {
+		case isToolFile(entry):
+		case isDirectory(path):
+			if children, _ := os.ReadDir(path); slices.ContainsFunc(children, hasManifestName) {
+				fmt.Fprintf(a.stderr, "holdfast: warning: subdirectory %s is not read unless it has its own -f\n", path)
+			}
+		case hasManifestName(entry):
+			if err := a.addManifestFile(merged, path); errors.Is(err, manifest.ErrNoObject) {
+				fmt.Fprintf(a.stderr, "holdfast: warning: %s defines no object\n", path)
+			} else if err != nil {
+				return err
+			}
 		}
 	}
-	if len(files) == 0 {
-		return nil, newUsageError("directory %s holds no %s file", path, strings.Join(manifestExtensions, ", "))
+	if countOperations(merged) == initialCount {
+		return newUsageError("directory %s holds no %s file that defines an object", directory, strings.Join(manifestExtensions, ", "))
 	}
-	return files, nil
+	return nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return path != "-" && err == nil && info.IsDir()
+}
+
+// isToolFile matches hidden files, which include macOS's ._NAME and Emacs's .#NAME, and Office's lock files.
+func isToolFile(entry fs.DirEntry) bool {
+	return strings.HasPrefix(entry.Name(), ".") || strings.HasPrefix(entry.Name(), "~$") || entry.Name() == "__MACOSX"
+}
+
+func hasManifestName(entry fs.DirEntry) bool {
+	return !isToolFile(entry) && slices.Contains(manifestExtensions, strings.ToLower(filepath.Ext(entry.Name())))
 }

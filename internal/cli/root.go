@@ -40,6 +40,8 @@ type application struct {
 	logLevel     slog.Level
 	logLevelFlag *pflag.Flag
 
+	// arguments is the whole command line.
+	arguments      []string
 	stdin          io.Reader
 	stdout, stderr io.Writer
 	// parsed is set once a command's flags and arguments have been accepted.
@@ -54,7 +56,7 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	// signal to the process group causes.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
-	a := &application{format: output.Table, stdin: stdin, stdout: stdout, stderr: stderr}
+	a := &application{format: output.Table, arguments: arguments, stdin: stdin, stdout: stdout, stderr: stderr}
 	root := a.newRootCommand()
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
@@ -124,6 +126,9 @@ func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobr
 func (a *application) trackParsing(command *cobra.Command) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if err := a.checkFlags(command); err != nil {
+				return err
+			}
 			a.parsed = true
 			return run(command, arguments)
 		}

@@ -17,8 +17,13 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// maxHeaderLine is the last line on which the header may be. Title rows may precede it.
-const maxHeaderLine = 20
+const (
+	// maxHeaderLine is the last line on which the header may be. Title rows may precede it.
+	maxHeaderLine = 20
+	// maxRowCount is the height of a spreadsheet. Empty rows count.
+	maxRowCount = 1 << 20
+	maxRowSize  = 256 << 10
+)
 
 // scientificNotation matches what a spreadsheet makes of a long serial number.
 var scientificNotation = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
@@ -44,6 +49,9 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkRowLimits(file, rows); err != nil {
+		return nil, err
+	}
 	var objects []*apiv1.Object
 	for reader := newCSVReader(rows, header.delimiter); ; {
 		cells, err := reader.Read()
@@ -58,8 +66,13 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 		if err != nil {
 			return nil, err
 		}
-		if object != nil {
-			objects = append(objects, object)
+		if object == nil {
+			continue
+		}
+		if objects = append(objects, object); isValidationDue(len(objects)) {
+			if err := store.ValidatePuts(objects); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(objects) == 0 {
@@ -69,6 +82,29 @@ func ParseCSV(fileName string, data []byte) ([]*apiv1.Object, error) {
 		return nil, err
 	}
 	return objects, nil
+}
+
+// checkRowLimits runs before the CSV reader, which takes 40 bytes for each cell of a row. rows ends file.Text.
+func checkRowLimits(file *textfile.File, rows []byte) error {
+	var start, rowCount int
+	isQuoted := false
+	for offset, character := range rows {
+		if character == '"' {
+			isQuoted = !isQuoted
+		} else if character == '\n' && !isQuoted {
+			start = offset + 1
+			rowCount++
+		}
+		if offset-start < maxRowSize && rowCount <= maxRowCount {
+			continue
+		}
+		line := file.FindLine(len(file.Text) - len(rows) + start)
+		if rowCount > maxRowCount {
+			return file.NewError(line, "the file exceeds the limit of %d rows; import it in parts", maxRowCount)
+		}
+		return file.NewError(line, "the row exceeds the limit of %d KiB, or has an unmatched double quote", maxRowSize>>10)
+	}
+	return nil
 }
 
 func newCSVReader(data []byte, delimiter rune) *csv.Reader {
@@ -89,6 +125,9 @@ func findHeader(file *textfile.File) (header csvHeader, rows []byte, err error) 
 	for line := 1; line <= maxHeaderLine; line++ {
 		var text []byte
 		text, data, _ = bytes.Cut(data, []byte("\n"))
+		if len(text) > maxRowSize {
+			return header, nil, file.NewError(line, "the row exceeds the limit of %d KiB", maxRowSize>>10)
+		}
 		for _, delimiter := range ",;\t|" {
 			cells, err := newCSVReader(text, delimiter).Read()
 			header = csvHeader{delimiter, line, len(cells), slices.IndexFunc(cells, isCell("name")), slices.IndexFunc(cells, isCell("attributes"))}
@@ -123,7 +162,7 @@ func parseRow(file *textfile.File, header csvHeader, line int, cells []string) (
 	case !utf8.ValidString(name) || !utf8.ValidString(attributes):
 		return nil, file.NewError(line, "the row is not valid UTF-8; save the file as CSV UTF-8")
 	case strings.Contains(name, "E+") && scientificNotation.MatchString(name):
-		return nil, file.NewError(line, "name %q is a number that a spreadsheet rounded; format the column as text", name)
+		return nil, file.NewError(line, "name %.64q is a number that a spreadsheet rounded; format the column as text", name)
 	}
 	object := store.NewObject(&apiv1.Identity{Name: name, Attributes: strings.FieldsFunc(attributes, func(character rune) bool {
 		return character == ',' || character == ';' || unicode.IsSpace(character)

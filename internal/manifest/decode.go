@@ -92,11 +92,8 @@ func takeEntry(entries *[]entry, name string, line int) *yaml.Node {
 	return value
 }
 
-// decodeDocument accepts an object, a list of objects, or a JSON null.
+// decodeDocument accepts an object or a list of objects.
 func (d *decoder) decodeDocument(node *yaml.Node) error {
-	if isNull(node) {
-		return nil
-	}
 	if node.Kind != yaml.SequenceNode {
 		return d.decodeObject(node)
 	}
@@ -134,7 +131,13 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 		object.Source = source
 		d.transaction.Puts = append(d.transaction.Puts, object)
 	}
-	return d.decodeFields(message.ProtoReflect(), entries)
+	if err := d.decodeFields(message.ProtoReflect(), entries); err != nil {
+		return err
+	}
+	if count := len(d.transaction.Puts) + len(d.transaction.Assertions); isValidationDue(count) || count > store.MaxOperations {
+		return store.Validate(d.transaction)
+	}
+	return nil
 }
 
 func (d *decoder) newMessage(kind *yaml.Node) (proto.Message, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -17,6 +18,10 @@ import (
 // unexportedFields are left out, so that applying an old export can neither
 // restore a replaced key nor drain a router again.
 var unexportedFields = []string{"public_key", "exchange_key", "draining"}
+
+// ambiguousScalar matches what a YAML 1.1 reader may take for a boolean, a number or
+// a time. The library quotes only what YAML 1.2 would misread.
+var ambiguousScalar = regexp.MustCompile(`^(?i:y|n|yes|no|on|off|true|false|null|=|<<)$|^[-+.0-9]`)
 
 // Export writes objects as YAML documents that Parse accepts. Each starts with
 // "---", so the outputs of several calls may be concatenated.
@@ -71,7 +76,11 @@ func writeYAML(writer io.Writer, node *yaml.Node) error {
 }
 
 func encodeString(text string) *yaml.Node {
-	return &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
+	node := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}
+	if ambiguousScalar.MatchString(text) {
+		node.Style = yaml.DoubleQuotedStyle
+	}
+	return node
 }
 
 // encodeMessage returns a mapping of the document fields that are set.

@@ -11,10 +11,15 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/textfile"
 )
 
-const maxJSONDepth = 32
+const (
+	maxJSONDepth = 32
+	// syntaxCheckSize is the length of the prefix whose syntax is checked before decoding.
+	syntaxCheckSize = 1 << 20
+)
 
 // isJSON reports whether to use the JSON parser. YAML is almost a superset of JSON,
 // but it lacks concatenated values and surrogate escapes.
@@ -30,12 +35,14 @@ func isJSON(fileName string, data []byte) bool {
 	return err == nil
 }
 
-// checkJSONSyntax checks a sequence of values, and returns the offset of the first error.
+// checkJSONSyntax checks the start of a sequence of values, and returns the offset of the first error.
 func checkJSONSyntax(data []byte) (offset int, err error) {
+	isTruncated := len(data) > syntaxCheckSize
+	data = data[:min(len(data), syntaxCheckSize)]
 	for decoder := json.NewDecoder(bytes.NewReader(data)); err == nil; {
 		err = decoder.Decode(new(json.RawMessage))
 	}
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || isTruncated && errors.Is(err, io.ErrUnexpectedEOF) {
 		return 0, nil
 	}
 	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
@@ -47,40 +54,67 @@ func checkJSONSyntax(data []byte) (offset int, err error) {
 // jsonReader builds YAML nodes, so that one decoder serves both formats.
 type jsonReader struct {
 	*json.Decoder
-	data []byte
-	// line is the line number of data[offset].
+	file *textfile.File
+	// line is the line number of file.Text[offset].
 	offset, line int
+	// valueCount counts the values of the current object.
+	valueCount int
 }
 
+// readJSON calls visit for each top-level value but null, and for each element
+// of a top-level array. It holds one of them in memory at a time.
 func readJSON(file *textfile.File, visit func(*yaml.Node) error) error {
 	if offset, err := checkJSONSyntax(file.Text); err != nil {
 		return file.NewError(file.FindLine(offset), "invalid JSON: %v", err)
 	}
-	reader := &jsonReader{Decoder: json.NewDecoder(bytes.NewReader(file.Text)), data: file.Text, line: 1}
+	reader := &jsonReader{Decoder: json.NewDecoder(bytes.NewReader(file.Text)), file: file, line: 1}
 	reader.UseNumber()
-	for reader.More() {
-		node, err := reader.readNode(0)
-		if err != nil {
-			return file.NewError(reader.line, "invalid JSON: %v", err)
-		}
-		if err := visit(node); err != nil {
-			return err
+	isInArray := false
+	// One array of objects takes two more steps than it has objects.
+	for range store.MaxOperations + 3 {
+		token, err := reader.Token()
+		switch {
+		case errors.Is(err, io.EOF) && !isInArray:
+			return nil
+		case err != nil:
+			return reader.newSyntaxError(err)
+		case token == json.Delim('[') && !isInArray, token == json.Delim(']'):
+			isInArray = !isInArray
+		case token != nil || isInArray:
+			reader.valueCount = 0
+			node, err := reader.readNode(token, 0)
+			if err != nil {
+				return reader.newSyntaxError(err)
+			}
+			if err := visit(node); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	return file.NewError(reader.advanceLine(), "the file exceeds the limit of %d objects", store.MaxOperations)
 }
 
-func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
+func (r *jsonReader) newSyntaxError(err error) error {
+	return r.file.NewError(r.advanceLine(), "invalid JSON: %v", err)
+}
+
+// advanceLine returns the line on which the last token ends.
+func (r *jsonReader) advanceLine() int {
+	end := int(r.InputOffset())
+	r.line += bytes.Count(r.file.Text[r.offset:end], []byte("\n"))
+	r.offset = end
+	return r.line
+}
+
+// readNode reads the value that starts with token.
+func (r *jsonReader) readNode(token json.Token, depth int) (_ *yaml.Node, err error) {
 	if depth > maxJSONDepth {
 		return nil, fmt.Errorf("nesting exceeds depth=%d", maxJSONDepth)
 	}
-	token, err := r.Token()
-	if err != nil {
-		return nil, err
+	if r.valueCount++; r.valueCount > textfile.MaxDocumentValues {
+		return nil, fmt.Errorf("an object exceeds the limit of %d values", textfile.MaxDocumentValues)
 	}
-	end := int(r.InputOffset())
-	r.offset, r.line = end, r.line+bytes.Count(r.data[r.offset:end], []byte("\n"))
-	node := &yaml.Node{Kind: yaml.ScalarNode, Line: r.line}
+	node := &yaml.Node{Kind: yaml.ScalarNode, Line: r.advanceLine()}
 	switch token := token.(type) {
 	case string:
 		node.Tag, node.Value = "!!str", token
@@ -91,7 +125,11 @@ func (r *jsonReader) readNode(depth int) (*yaml.Node, error) {
 			node.Kind = yaml.MappingNode
 		}
 		for r.More() {
-			child, err := r.readNode(depth + 1)
+			next, err := r.Token()
+			if err != nil {
+				return nil, err
+			}
+			child, err := r.readNode(next, depth+1)
 			if err != nil {
 				return nil, err
 			}

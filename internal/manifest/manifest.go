@@ -3,6 +3,10 @@
 package manifest
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -12,7 +16,10 @@ import (
 )
 
 // MaxFileSize bounds a manifest or a CSV file, in bytes.
-const MaxFileSize = 256 << 20
+const MaxFileSize = 128 << 20
+
+// ErrNoObject is in the chain of the error for a file that holds only comments or empty documents.
+var ErrNoObject = errors.New("the file defines no object")
 
 // Parse returns the transaction that puts the objects of a YAML or JSON file and
 // checks its assertions. Errors are INVALID_ARGUMENT and start with FILE:LINE.
@@ -25,9 +32,13 @@ func Parse(fileName string, data []byte) (*apiv1.Transaction, error) {
 	if err := file.CheckCharacters(); err != nil {
 		return nil, err
 	}
+	// Every object spells its kind, so this refuses most oversized files unparsed.
+	if count := bytes.Count(file.Text, []byte("kind:")) + bytes.Count(file.Text, []byte(`"kind"`)); count > store.MaxOperations {
+		return nil, file.NewError(1, "object_count=%d exceeds limit=%d", count, store.MaxOperations)
+	}
 	decoder := &decoder{file: file, transaction: &apiv1.Transaction{}, remainingNodeCount: maxExpandedNodes + len(file.Text)}
 	if isJSON(fileName, file.Text) {
-		err = readJSON(file, decoder.decodeDocument)
+		err = readJSON(file, decoder.decodeObject)
 	} else {
 		err = file.VisitDocuments(decoder.decodeDocument)
 	}
@@ -35,7 +46,7 @@ func Parse(fileName string, data []byte) (*apiv1.Transaction, error) {
 		return nil, err
 	}
 	if len(decoder.transaction.Puts)+len(decoder.transaction.Assertions) == 0 {
-		return nil, file.NewError(1, "the file defines no object")
+		return nil, fmt.Errorf("%w: %s: %w", apierror.InvalidArgument, file.FormatSource(1), ErrNoObject)
 	}
 	if err := store.Validate(decoder.transaction); err != nil {
 		return nil, err
@@ -48,6 +59,10 @@ func Check(transaction *apiv1.Transaction) error {
 	_, err := store.Empty().DryRun(transaction)
 	return err
 }
+
+// isValidationDue reports whether to validate the first objectCount objects while
+// reading. That refuses a large wrong file early, and at most doubles the work.
+func isValidationDue(objectCount int) bool { return bits.OnesCount(uint(objectCount)) == 1 }
 
 func decodeText(fileName string, data []byte) (*textfile.File, error) {
 	if len(data) > MaxFileSize {

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
+	"regexp"
 	"strconv"
 
 	"go.yaml.in/yaml/v3"
@@ -24,6 +26,9 @@ const (
 	// metricsOff is the value of metrics_listen that disables the listener.
 	metricsOff = "off"
 )
+
+// hostNamePattern requires a letter, so that a malformed IPv4 address is not taken for a name.
+var hostNamePattern = regexp.MustCompile(`^([\w.-]*[A-Za-z][\w.-]*)?$`)
 
 // Node holds the fields that both files have.
 type Node struct {
@@ -111,13 +116,17 @@ func (f *sourceFile) checkNode(node *Node) {
 }
 
 func (f *sourceFile) checkAddress(field, address string) {
-	if address == "" {
-		return
-	}
-	_, port, _ := net.SplitHostPort(address)
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+	if address != "" && !IsAddress(address) {
 		f.reportField(field, "%q is not HOST:PORT", address)
 	}
+}
+
+// IsAddress reports whether address is HOST:PORT, where HOST is empty, an IP address or a DNS name.
+func IsAddress(address string) bool {
+	host, port, _ := net.SplitHostPort(address)
+	_, portError := strconv.ParseUint(port, 10, 16)
+	_, ipError := netip.ParseAddr(host)
+	return portError == nil && (ipError == nil || hostNamePattern.MatchString(host))
 }
 
 // Save writes the file that LoadController reads.

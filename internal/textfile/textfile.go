@@ -25,12 +25,18 @@ type File struct {
 // Decode accepts UTF-8, and UTF-16 with a byte order mark. It keeps invalid UTF-8.
 func Decode(name string, content []byte) (*File, error) {
 	file := &File{name: strings.ToValidUTF8(name, "?")}
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err != nil {
-		return nil, file.NewError(1, "decode text: %v", err)
+	text := content
+	// Text that starts with an ASCII character has no byte order mark, and needs no copy.
+	if len(content) > 0 && content[0] >= utf8.RuneSelf {
+		var err error
+		if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+			return nil, file.NewError(1, "decode text: %v", err)
+		}
 	}
-	for _, lineEnding := range []string{"\r\n", "\r"} {
-		text = bytes.ReplaceAll(text, []byte(lineEnding), []byte("\n"))
+	for _, lineEnding := range [][]byte{[]byte("\r\n"), []byte("\r")} {
+		if bytes.Contains(text, lineEnding) {
+			text = bytes.ReplaceAll(text, lineEnding, []byte("\n"))
+		}
 	}
 	file.Text = text
 	return file, nil

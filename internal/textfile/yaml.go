@@ -3,12 +3,16 @@ package textfile
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"strconv"
 
 	"go.yaml.in/yaml/v3"
 )
+
+// maxExplainedSize bounds the search for invisibleCauses, which reads about 20 MB a second.
+const maxExplainedSize = 2 << 20
 
 var (
 	yamlErrorPattern = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line (\d+): )?(.*)$`)
@@ -35,6 +39,9 @@ var (
 
 // VisitDocuments calls visit with the root node of each YAML document that is not empty.
 func (f *File) VisitDocuments(visit func(*yaml.Node) error) error {
+	if err := f.checkDocumentLimits(); err != nil {
+		return err
+	}
 	parser := yaml.NewDecoder(bytes.NewReader(f.Text))
 	for line := 1; ; {
 		var document yaml.Node
@@ -98,7 +105,7 @@ func (f *File) describeYAMLError(defaultLine int, prefix, libraryMessage string)
 	if err != nil {
 		line = defaultLine
 	}
-	message := match[2]
+	message := fmt.Sprintf("%.512s", match[2])
 	for _, rewrite := range messageRewrites {
 		message = rewrite.pattern.ReplaceAllString(message, rewrite.replacement)
 	}
@@ -108,7 +115,7 @@ func (f *File) describeYAMLError(defaultLine int, prefix, libraryMessage string)
 // explainSyntaxError returns err unless one of invisibleCauses is in the file.
 func (f *File) explainSyntaxError(err error) error {
 	for _, cause := range invisibleCauses {
-		if match := cause.pattern.FindIndex(f.Text); match != nil {
+		if match := cause.pattern.FindIndex(f.Text[:min(len(f.Text), maxExplainedSize)]); match != nil {
 			return f.NewError(f.FindLine(match[0]), "invalid YAML: %s", cause.advice)
 		}
 	}

@@ -153,8 +153,12 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 		return nil, replaceIndex(err, 0)
 	}
 	transaction := &apiv1.Transaction{Updates: []*apiv1.Update{update}, TimeMs: current.status.ClusterTime.UnixMilli()}
-	if _, err := current.snapshot.DryRun(transaction); err != nil {
+	result, err := current.snapshot.DryRun(transaction)
+	if err != nil {
 		return nil, replaceIndex(err, 0)
+	}
+	if name := result.GetEnrolled().GetName(); request.IdToken == "" && request.Name != "" && request.Name != name {
+		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)
 	}
 	return s.Commit(ctx, transaction)
 }

@@ -3,14 +3,10 @@ package api
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -57,22 +53,22 @@ func (s *Server) NewHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	options := s.buildOptions(maxRequestSize)
 	mountService := func(path string, handler http.Handler) {
-		mux.Handle(path, s.limitConcurrency(limitBody(handler, maxRequestSize)))
+		mux.Handle(path, s.limitConcurrency(limitBody(encodeRefusals(handler), maxRequestSize)))
 	}
 	mountService(apiv1connect.NewConfigServiceHandler(s, options))
 	mountService(apiv1connect.NewRuntimeServiceHandler(s, options))
 	mountService(apiv1connect.NewDeviceServiceHandler(s, options))
 	mountService(apiv1connect.NewClusterServiceHandler(s, options))
 	mountService(apiv1connect.NewConsoleServiceHandler(s, options))
-	mountService(console.Path, s.newConsoleHandler())
+	mux.Handle(console.Path, s.limitConcurrency(limitBody(s.newConsoleHandler(), maxRequestSize)))
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
-	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(applyHandler, maxApplyRequestSize), func(request *http.Request) error {
+	mux.Handle(apiv1connect.ConfigServiceApplyProcedure, checkBeforeBody(limitBody(encodeRefusals(applyHandler), maxApplyRequestSize), func(request *http.Request) error {
 		_, err := s.authorizeWrite(request.Context())
 		return err
 	}))
 	sharePath, shareHandler := apiv1connect.NewBlockServiceHandler(s, s.buildOptions(maxShareRequestSize))
-	mux.Handle(sharePath, checkBeforeBody(limitBody(shareHandler, maxShareRequestSize), s.authorizeController))
+	mux.Handle(sharePath, checkBeforeBody(limitBody(encodeRefusals(shareHandler), maxShareRequestSize), s.authorizeController))
 
 	mux.HandleFunc("GET /healthz", s.serveHealth)
 	mux.HandleFunc("GET /.well-known/jwks.json", s.serveJWKS)
@@ -82,16 +78,14 @@ func (s *Server) NewHandler() *http.ServeMux {
 // NewLocalHandler returns the routes of the Unix socket.
 func (s *Server) NewLocalHandler() http.Handler {
 	_, handler := apiv1connect.NewLocalServiceHandler(s, s.buildOptions(maxRequestSize))
-	return handler
+	return encodeRefusals(handler)
 }
 
 func (s *Server) buildOptions(maxSize int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxSize),
+		buildCodecOptions(maxSize),
 		connect.WithCompressMinBytes(minCompressedSize),
-		connect.WithCodec(jsonCodec{"json"}),
-		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptUnary)),
+		connect.WithInterceptors(dispatchInterceptor{}, connect.UnaryInterceptorFunc(s.interceptUnary)),
 	)
 }
 
@@ -115,25 +109,9 @@ func encodeError(err error) error {
 // other body there. Connect's own limit bounds the decompressed message, but
 // reads the rest of an oversized body to report its size.
 func limitBody(next http.Handler, maxSize int64) http.Handler {
-	withCodedError := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// MaxBytesHandler passes a copy of the request.
-		request.Body = limitedBody{request.Body}
-		next.ServeHTTP(writer, request)
-	})
-	return checkBeforeBody(http.MaxBytesHandler(withCodedError, maxSize), func(request *http.Request) error {
+	return checkBeforeBody(http.MaxBytesHandler(next, maxSize), func(request *http.Request) error {
 		return apicodec.CheckRequestSize(request.ContentLength, maxSize)
 	})
-}
-
-// limitedBody reports the size limit as INVALID_ARGUMENT. Connect would answer 429, which invites a retry.
-type limitedBody struct{ io.ReadCloser }
-
-func (b limitedBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	if exceeded, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		err = encodeError(apierror.New(apierror.InvalidArgument, "the request has more than %d bytes", exceeded.Limit))
-	}
-	return count, err
 }
 
 func checkBeforeBody(next http.Handler, check func(*http.Request) error) http.Handler {
@@ -169,28 +147,4 @@ func readPeer(ctx context.Context) (pki.Peer, error) {
 		return pki.Peer{}, apierror.New(apierror.Unauthenticated, "this procedure requires a valid client certificate: %.512v", caller.Err)
 	}
 	return caller.Peer, nil
-}
-
-// jsonCodec spells fields as the .proto files do, and refuses unknown ones. A
-// misspelled min_index or dry_run must not be ignored.
-type jsonCodec struct{ name string }
-
-var errNotProtobuf = errors.New("value is not a protobuf message")
-
-func (c jsonCodec) Name() string { return c.name }
-
-func (jsonCodec) Marshal(value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return nil, errNotProtobuf
-	}
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
-}
-
-func (jsonCodec) Unmarshal(content []byte, value any) error {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return errNotProtobuf
-	}
-	return protojson.Unmarshal(content, message)
 }
