@@ -50,6 +50,6 @@ nfpms:
 changelog:
   disable: true
 
-# The packages take their version from the source, not from a Git tag.
+# The packages need no Git tag. A test keeps this equal to Number in internal/version.
 snapshot:
-  version_template: '{{ trimsuffix (trimprefix (filter (mustReadFile "internal/version/version.go") "^const Number") "const Number = \"") "\"" }}'
+  version_template: 0.3.0

@@ -41,6 +41,7 @@ func (a *application) newImportCommand() *cobra.Command {
 			if err != nil {
 				return asUsageError(err)
 			}
+			a.warnDecomposedName(identities)
 			return a.importIdentities(ctx, api, identities)
 		}),
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/manifest"
@@ -88,6 +89,7 @@ func (a *application) addManifestFile(merged *apiv1.Transaction, path string) er
 	if err != nil {
 		return err
 	}
+	a.warnDecomposedName(transaction.Puts)
 	merged.Puts = append(merged.Puts, transaction.Puts...)
 	merged.Assertions = append(merged.Assertions, transaction.Assertions...)
 	if count := countOperations(merged); count > store.MaxOperations {
@@ -123,6 +125,17 @@ func (a *application) addManifestDirectory(merged *apiv1.Transaction, directory 
 		return newUsageError("directory %s holds no %s file that defines an object", directory, strings.Join(manifestExtensions, ", "))
 	}
 	return nil
+}
+
+// warnDecomposedName reports the first name with a separate combining accent, as
+// macOS file names have. It looks like the typed name, but is another object.
+func (a *application) warnDecomposedName(objects []*apiv1.Object) {
+	for _, object := range objects {
+		if name := store.ObjectName(object); !norm.NFC.IsNormalString(name) {
+			fmt.Fprintf(a.stderr, "holdfast: warning: %s: name %+q is not in Unicode form NFC, and differs from %+q\n", object.Source, name, norm.NFC.String(name))
+			return
+		}
+	}
 }
 
 func isDirectory(path string) bool {

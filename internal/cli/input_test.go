@@ -24,7 +24,7 @@ func TestDirectoryWithToolFiles(t *testing.T) {
 		os.MkdirAll("site/old", 0o700),
 		os.Mkdir("comments", 0o700),
 		os.WriteFile("site/wms.yaml", []byte("kind: Service\nname: wms\n"), 0o600),
-		os.WriteFile("site/old/erp.YML", []byte("kind: Service\nname: erp\n"), 0o600),
+		os.WriteFile("site/old/erp.YML", []byte("kind: Service\nname: ku\u0308che\n"), 0o600),
 		os.WriteFile("site/._wms.yaml", []byte("\x00\x05\x16\x07"), 0o600),
 		os.WriteFile("site/.gitlab-ci.yml", []byte("stages: [test]\n"), 0o600),
 		os.WriteFile("site/wms.yaml~", []byte("kind: Service\nname: wms\n"), 0o600),
@@ -37,7 +37,7 @@ func TestDirectoryWithToolFiles(t *testing.T) {
 		}
 	}
 	requireResult(t, "validate -f site", 0, "1 objects", "later.yaml defines no object", "old is not read")
-	requireResult(t, "validate -f site -f site/old", 0, "2 objects")
+	requireResult(t, "validate -f site -f site/old", 0, "2 objects", "not in Unicode form NFC")
 	requireResult(t, "validate -f comments", 2, "holds no")
 	requireResult(t, "validate -f site/later.yaml", 2, "later.yaml:1: the file defines no object")
 }

@@ -136,7 +136,7 @@ func TestJSONRequests(t *testing.T) {
 	}{
 		{"write", admin, apiv1connect.ConfigServiceApplyProcedure, "{" + transaction + "}", httpResult{200, "", `"region_durable"`}},
 		{"read", admin, apiv1connect.ConfigServiceListProcedure, `{"kinds": ["KIND_SERVICE"], "min_index": 1}`, httpResult{200, "", `"wms"`}},
-		{"misspelled field", admin, apiv1connect.ConfigServiceApplyProcedure, `{"dryrun": true, ` + transaction + "}", httpResult{400, "", "dryrun"}},
+		{"misspelled field", admin, apiv1connect.ConfigServiceApplyProcedure, `{"dryrun": true, ` + transaction + "}", httpResult{400, "INVALID_ARGUMENT", "dryrun"}},
 		{"stale replica", admin, apiv1connect.DeviceServiceListServicesProcedure, `{"min_index": 9999}`, httpResult{503, "STALE_REPLICA", "min_index=9999"}},
 		{"anonymous write", anonymous, apiv1connect.ConfigServiceApplyProcedure, oversized, httpResult{401, "UNAUTHENTICATED", "client certificate"}},
 		{"anonymous login", anonymous, apiv1connect.DeviceServiceLoginProcedure, "{}", httpResult{401, "UNAUTHENTICATED", "client certificate"}},

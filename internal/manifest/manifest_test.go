@@ -98,7 +98,11 @@ func TestParseAcceptsEachSyntax(t *testing.T) {
 
 func TestErrorsNameFileAndLine(t *testing.T) {
 	const service, policy = "kind: Service\nname: a\n", "kind: Policy\nname: p\naction: dial\n"
-	aliases := "- {kind: Policy, services: {names: &x [" + strings.Repeat("a,", 3000) + "]}}\n" + strings.Repeat("- {kind: Policy, services: {names: *x}}\n", 1000)
+	const policy = "- {kind: Policy, name: p%d, action: dial, identities: {all: true}, services: {names: %s}}\n"
+	aliases := fmt.Sprintf(policy, 0, "&x ["+strings.Repeat("a,", 3000)+"]")
+	for index := range 1000 {
+		aliases += fmt.Sprintf(policy, index+1, "*x")
+	}
 	for name, testCase := range map[string]struct{ text, expected string }{
 		"unknown field":    {service + "labels: [b]", `f.json:3: unknown field "labels"`},
 		"assigned field":   {service + "id: 4", `:3: unknown field "id"`},

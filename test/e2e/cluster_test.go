@@ -185,11 +185,20 @@ func resumeNodes(nodes ...*node) {
 func (c *cluster) resolveIdentity(name string) string { return c.resolvePath(name + ".identity") }
 
 func (c *cluster) runAsAdmin(arguments ...string) commandResult {
-	return runHoldfast(c.t, append([]string{"--identity", c.AdminIdentity, "-o", "json"}, arguments...)...)
+	return c.runWithIdentity(c.AdminIdentity, arguments)
 }
 
 func (c *cluster) runAs(name string, arguments ...string) commandResult {
-	return runHoldfast(c.t, append([]string{"--identity", c.resolveIdentity(name), "-o", "json"}, arguments...)...)
+	return c.runWithIdentity(c.resolveIdentity(name), arguments)
+}
+
+// runWithIdentity selects JSON output unless arguments select a format.
+func (c *cluster) runWithIdentity(identityFile string, arguments []string) commandResult {
+	flags := []string{"--identity", identityFile}
+	if !slices.Contains(arguments, "-o") {
+		flags = append(flags, "-o", "json")
+	}
+	return runHoldfast(c.t, append(flags, arguments...)...)
 }
 
 func (c *cluster) applyManifest(manifest string, flags ...string) commandResult {
