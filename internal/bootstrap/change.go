@@ -33,7 +33,13 @@ func AddController(ctx context.Context, admin *client.Client, rootKeyFile string
 		return ControllerFiles{}, err
 	}
 	credentials.Roots = pki.MergeDER(credentials.Roots, settings.Roots)
-	for _, existing := range status.Members {
+	// The status can still list a member whose removal is committed.
+	members, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Linearizable: true})
+	if err != nil {
+		return ControllerFiles{}, err
+	}
+	for _, object := range members.Objects {
+		existing := object.GetController()
 		if existing.Name == member.Name || existing.Address == member.Address {
 			return ControllerFiles{}, apierror.New(apierror.Conflict, "controller %q at %s is already a member: remove it first", existing.Name, existing.Address)
 		}

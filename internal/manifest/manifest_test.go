@@ -98,10 +98,10 @@ func TestParseAcceptsEachSyntax(t *testing.T) {
 
 func TestErrorsNameFileAndLine(t *testing.T) {
 	const service, policy = "kind: Service\nname: a\n", "kind: Policy\nname: p\naction: dial\n"
-	const policy = "- {kind: Policy, name: p%d, action: dial, identities: {all: true}, services: {names: %s}}\n"
-	aliases := fmt.Sprintf(policy, 0, "&x ["+strings.Repeat("a,", 3000)+"]")
+	const aliasFormat = "- {kind: Policy, name: p%d, action: dial, identities: {all: true}, services: {names: %s}}\n"
+	aliases := fmt.Sprintf(aliasFormat, 0, "&x ["+strings.Repeat("a,", 3000)+"]")
 	for index := range 1000 {
-		aliases += fmt.Sprintf(policy, index+1, "*x")
+		aliases += fmt.Sprintf(aliasFormat, index+1, "*x")
 	}
 	for name, testCase := range map[string]struct{ text, expected string }{
 		"unknown field":    {service + "labels: [b]", `f.json:3: unknown field "labels"`},

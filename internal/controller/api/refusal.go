@@ -65,8 +65,8 @@ func (w *refusalWriter) parseRefusal() *connect.Error {
 	getField := func(name string) string {
 		return cmp.Or(w.Header().Get(name), w.Header().Get(http.TrailerPrefix+name))
 	}
-	code, err := strconv.ParseUint(getField("Grpc-Status"), 10, 32)
-	if err != nil {
+	code, _ := strconv.ParseUint(getField("Grpc-Status"), 10, 32)
+	if code == 0 {
 		return nil
 	}
 	message, _ := url.PathUnescape(getField("Grpc-Message"))
