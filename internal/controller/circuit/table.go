@@ -142,12 +142,12 @@ func (t *Table) CollectRevoked(scope *decision.Scope, index uint64, checkAccess 
 	}
 	for i := range t.records.count {
 		entry := t.records.at(i)
-		if entry.verdict == decision.Allowed && !scope.MayContain(entry.index, entry.identity, entry.host, entry.service) {
-			continue
-		}
 		egress := t.ingress
 		if hops := t.readHops(entry); len(hops) > 0 {
 			egress = hops[len(hops)-1]
+		}
+		if entry.verdict == decision.Allowed && !scope.MayContain(entry.identity, entry.host, entry.service, t.ingress, egress) {
+			continue
 		}
 		wasRevoked := entry.verdict == decision.Revoked
 		if t.setVerdict(entry, checkAccess(entry.access(), egress)); entry.verdict == decision.Revoked {

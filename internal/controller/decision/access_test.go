@@ -222,7 +222,7 @@ func TestEveryChangeThatRefusesAnOpenClosesTheCircuit(t *testing.T) {
 			for access, index := range maps.Clone(circuits) {
 				recorded := access
 				recorded.Index = index
-				isClosed := scope.MayContain(index, access.Client.ID, access.Host.ID, access.Service) && state.Recheck(&recorded) == Revoked
+				isClosed := scope.MayContain(access.Client.ID, access.Host.ID, access.Service, access.Ingress, access.Egress) && state.Recheck(&recorded) == Revoked
 				denial := state.Check(&access)
 				if isClosed != (denial != NotDenied) {
 					t.Fatalf("seed=%d index=%d: an open of %+v has denial=%d, but closed=%t", seed, state.Snapshot.Index(), recorded, denial, isClosed)

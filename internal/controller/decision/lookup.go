@@ -42,10 +42,10 @@ func (s *State) authenticateForLookup(request *wirev1.LookupRequest) (store.Iden
 }
 
 func (s *State) readView(identity *store.Identity, heldDigest []byte) *wirev1.LookupReply {
-	view := s.Snapshot.View(identity.ID)
-	reply := &wirev1.LookupReply{Index: s.Snapshot.Index(), Digest: view.Digest}
-	if !bytes.Equal(heldDigest, view.Digest) {
-		reply.View = view.Encoded
+	encoded, digest := s.Snapshot.View(identity.ID).Encode()
+	reply := &wirev1.LookupReply{Index: s.Snapshot.Index(), Digest: digest}
+	if !bytes.Equal(heldDigest, digest) {
+		reply.View = encoded
 	}
 	return reply
 }

@@ -1,6 +1,8 @@
 package decision
 
-import "github.com/wirrin-logistics/holdfast/internal/ids"
+import (
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
 
 // filterBitCount keeps the filters of a Scope in the L1 cache.
 const filterBitCount = 1 << 16
@@ -18,13 +20,12 @@ type Scope struct {
 	nonEmpty   bool
 	identities filter
 	services   filter
-	// indexes holds values of Access.Index.
-	indexes filter
+	routers    filter
 }
 
-// AddChanges extends s by the difference between two states, of which previous is the older.
+// AddChanges extends s by everything that happened between two states, of which previous is the older.
 func (s *Scope) AddChanges(previous, current *State) {
-	revocations := current.Snapshot.RevocationsSince(previous.Snapshot)
+	revocations := current.Snapshot.RevocationsSince(previous.Snapshot.Index())
 	if revocations.All {
 		s.AddAll()
 	}
@@ -34,12 +35,8 @@ func (s *Scope) AddChanges(previous, current *State) {
 	for _, id := range revocations.Services {
 		s.add(&s.services, uint32(id))
 	}
-	// Access that was granted and lost again between the two snapshots is in neither.
-	if current.Snapshot.AccessVersion() != previous.Snapshot.AccessVersion() {
-		first := previous.Snapshot.Index() + 1
-		for index := first; index < min(current.Snapshot.Index(), first+filterBitCount); index++ {
-			s.add(&s.indexes, uint32(index))
-		}
+	for _, id := range revocations.Routers {
+		s.add(&s.routers, uint32(id))
 	}
 	if current.Blocks != previous.Blocks {
 		for id := range current.Blocks.All() {
@@ -66,7 +63,7 @@ func (s *Scope) IsAll() bool { return s.all }
 func (s *Scope) IsEmpty() bool { return !s.nonEmpty }
 
 // MayContain is false only if an access with these fields needs no new check.
-func (s *Scope) MayContain(index uint64, client, host ids.Identity, service ids.Service) bool {
-	return s.all || s.indexes.mayContain(uint32(index)) || s.identities.mayContain(uint32(client)) ||
-		s.identities.mayContain(uint32(host)) || s.services.mayContain(uint32(service))
+func (s *Scope) MayContain(client, host ids.Identity, service ids.Service, ingress, egress ids.Router) bool {
+	return s.all || s.identities.mayContain(uint32(client)) || s.identities.mayContain(uint32(host)) ||
+		s.services.mayContain(uint32(service)) || s.routers.mayContain(uint32(ingress)) || s.routers.mayContain(uint32(egress))
 }

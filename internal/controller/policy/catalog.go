@@ -72,6 +72,11 @@ func (c *Catalog) findByBucket(bucket uint32) bitset {
 	return nil
 }
 
+// ListSelected returns the ascending IDs of the services that selector selects.
+func (c *Catalog) ListSelected(selector *Selector) []uint32 {
+	return mergeWords(c.appendSelected(nil, selector)).list()
+}
+
 // appendSelected appends to words the IDs of the services that selector selects.
 func (c *Catalog) appendSelected(words []word, selector *Selector) []word {
 	if selector.All {

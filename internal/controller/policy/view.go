@@ -13,20 +13,36 @@ import (
 const (
 	digestSize = 16
 	// A cache that exceeds maxCacheBytes discards its views.
-	maxCacheBytes      = 128 << 20
-	cacheEntryOverhead = 128
+	maxCacheBytes            = 128 << 20
+	cacheEntryOverhead       = 128
+	estimatedBytesPerService = 96
 )
 
 // View lists the services that an identity may dial. It is shared and immutable.
 type View struct {
 	// ServiceIDs is in ascending order.
 	ServiceIDs []uint32
-	// Encoded is a wirev1.ServiceView.
-	Encoded []byte
-	// Digest depends on Encoded alone, so it is equal on all controllers.
-	Digest []byte
-	// services holds the version of each of ServiceIDs that Encoded describes.
+	// services holds the version of each of ServiceIDs that the view describes.
 	services []*apiv1.Service
+
+	// encodeOnce sets encoded and digest, which a login or a dial does not need.
+	encodeOnce      sync.Once
+	encoded, digest []byte
+}
+
+// Encode returns a wirev1.ServiceView, and a digest of it that is equal on all controllers.
+func (v *View) Encode() (encoded, digest []byte) {
+	v.encodeOnce.Do(func() {
+		message := wirev1.ServiceView{Services: make([]*wirev1.ServiceEntry, len(v.services))}
+		for i, service := range v.services {
+			message.Services[i] = newServiceEntry(service)
+		}
+		slices.SortFunc(message.Services, func(a, b *wirev1.ServiceEntry) int { return strings.Compare(a.Name, b.Name) })
+		v.encoded, _ = message.MarshalVT() // The generated encoder has no failure case.
+		hash := sha256.Sum256(v.encoded)
+		v.digest = hash[:digestSize:digestSize]
+	})
+	return v.encoded, v.digest
 }
 
 // View returns the view of identity. All calls on one Catalog must pass the same rules.
@@ -46,7 +62,7 @@ func (c *Catalog) View(index *Index, identity Entity) *View {
 	selectionKey := selection.appendEncoded(nil)
 	view := c.bySelection.get(selectionKey)
 	if view == nil || slices.ContainsFunc(view.services, c.isOutdated) {
-		view = c.encodeView(selection.list())
+		view = c.newView(selection.list())
 		c.bySelection.put(selectionKey, view)
 	}
 	c.byRules.put(rulesKey, view)
@@ -57,17 +73,11 @@ func (c *Catalog) isOutdated(service *apiv1.Service) bool {
 	return c.services.Get(service.Id) != service
 }
 
-func (c *Catalog) encodeView(serviceIDs []uint32) *View {
+func (c *Catalog) newView(serviceIDs []uint32) *View {
 	view := &View{ServiceIDs: serviceIDs, services: make([]*apiv1.Service, len(serviceIDs))}
-	message := wirev1.ServiceView{Services: make([]*wirev1.ServiceEntry, len(serviceIDs))}
 	for i, id := range serviceIDs {
 		view.services[i] = c.services.Get(id)
-		message.Services[i] = newServiceEntry(view.services[i])
 	}
-	slices.SortFunc(message.Services, func(a, b *wirev1.ServiceEntry) int { return strings.Compare(a.Name, b.Name) })
-	view.Encoded, _ = message.MarshalVT() // The generated encoder has no failure case.
-	digest := sha256.Sum256(view.Encoded)
-	view.Digest = digest[:digestSize:digestSize]
 	return view
 }
 
@@ -102,8 +112,7 @@ func (c *viewCache) put(key []byte, view *View) {
 	c.byKey[string(key)] = view
 	c.byteCount += len(key) + cacheEntryOverhead
 	if !c.counted[view] {
-		const bytesPerService = 12
 		c.counted[view] = true
-		c.byteCount += len(view.Encoded) + bytesPerService*len(view.services)
+		c.byteCount += estimatedBytesPerService * len(view.services)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
@@ -127,7 +128,7 @@ func (s *Snapshot) compileRule(id uint32, value grant) (rule *policy.Rule, err e
 }
 
 // sortUnique returns a sorted copy of values without duplicates.
-func sortUnique(values []string) []string {
+func sortUnique[T cmp.Ordered](values []T) []T {
 	sorted := slices.Clone(values)
 	slices.Sort(sorted)
 	return slices.Clip(slices.Compact(sorted))

@@ -16,8 +16,8 @@ func TestWriteRebuildsOnlyTheViewsThatItChanges(t *testing.T) {
 		t.Error("an unrelated write rebuilt the view")
 	}
 	f.apply(Put(&apiv1.Service{Name: "wms", Attributes: []string{"warehouse", "new"}}))
-	if changed := f.View(2); slices.Equal(changed.Digest, view.Digest) || !slices.Equal(changed.ServiceIDs, []uint32{1}) {
-		t.Errorf("view = %+v, expected the same service with a new digest", changed)
+	if changed := f.View(2); changed == view || !slices.Equal(changed.ServiceIDs, []uint32{1}) {
+		t.Errorf("view = %+v, expected the same service in a new view", changed)
 	}
 }
 
@@ -31,6 +31,6 @@ func BenchmarkFirstViewAfterWriteAmong50000Services(b *testing.B) {
 	f.apply(Put(newPolicy("site", dial, selectAny("site-1"), selectAny("site-1")), newPolicy("office", dial, selectNames("host"), selectAny("office"))))
 	for i := 0; b.Loop(); i++ {
 		f.apply(Put(&apiv1.Service{Name: "s0", Attributes: []string{"office", fmt.Sprint("version-", i)}}))
-		f.View(2)
+		f.View(2).Encode()
 	}
 }

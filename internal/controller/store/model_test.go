@@ -108,13 +108,14 @@ func checkAgainstModel(t *testing.T, snapshot *Snapshot) map[permission]bool {
 			continue
 		}
 		view, decoded := snapshot.View(ids.Identity(identity.GetId())), &wirev1.ServiceView{}
-		if err := decoded.UnmarshalVT(view.Encoded); err != nil || !decoded.EqualVT(expectedView) {
+		encoded, digest := view.Encode()
+		if err := decoded.UnmarshalVT(encoded); err != nil || !decoded.EqualVT(expectedView) {
 			t.Fatalf("index=%d: view of %v = %v, expected %v", snapshot.Index(), identity, decoded, expectedView)
 		}
-		if shared := viewsByContent[string(view.Encoded)]; shared != nil && shared != &view.Digest[0] {
+		if shared := viewsByContent[string(encoded)]; shared != nil && shared != &digest[0] {
 			t.Fatalf("index=%d: two identities with equal access have separate views", snapshot.Index())
 		}
-		viewsByContent[string(view.Encoded)] = &view.Digest[0]
+		viewsByContent[string(encoded)] = &digest[0]
 	}
 	return allowed
 }
@@ -122,14 +123,15 @@ func checkAgainstModel(t *testing.T, snapshot *Snapshot) map[permission]bool {
 // checkRevocations returns the number of permissions that were lost.
 func checkRevocations(t *testing.T, before, after *Snapshot, allowedBefore, allowedAfter map[permission]bool) (lostCount int) {
 	t.Helper()
-	revocations := after.RevocationsSince(before)
+	revocations := after.RevocationsSince(before.Index())
 	for lost := range allowedBefore {
 		if allowedAfter[lost] {
 			continue
 		}
 		lostCount++
 		isListed := revocations.All || slices.Contains(revocations.Identities, ids.Identity(lost.identity)) ||
-			lost.action != useRouter && slices.Contains(revocations.Services, ids.Service(lost.target))
+			lost.action != useRouter && slices.Contains(revocations.Services, ids.Service(lost.target)) ||
+			lost.action == useRouter && slices.Contains(revocations.Routers, ids.Router(lost.target))
 		if !isListed || after.AccessVersion() == before.AccessVersion() {
 			t.Fatalf("index=%d: %+v was lost since index=%d, but revocations = %+v", after.Index(), lost, before.Index(), revocations)
 		}

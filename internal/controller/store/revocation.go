@@ -1,65 +1,134 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// Revocations bounds the access that was lost between two snapshots. A circuit
-// needs no new check unless All is set or its identity, host or service is listed.
+const (
+	// maxListedRevocations bounds the IDs of one Revocations. Beyond it, All is set.
+	maxListedRevocations = 1024
+	// historyLength is the number of revoking transactions that a snapshot remembers.
+	historyLength = 4096
+)
+
+// Revocations bounds the decisions that later transactions have outdated. A session, ticket or
+// circuit needs no new check unless All is set, or one of its identities, services or routers is listed.
 type Revocations struct {
 	All bool
-	// Both are in ascending order.
+	// The lists are in ascending order, and empty if All is set.
 	Identities []ids.Identity
-	Services   []ids.Service
+	// Services also lists a service whose configuration, terminators or host settings changed.
+	Services []ids.Service
+	Routers  []ids.Router
 }
 
-// IsEmpty reports whether no access was lost.
-func (r Revocations) IsEmpty() bool { return !r.All && len(r.Identities) == 0 && len(r.Services) == 0 }
+// IsEmpty reports whether no decision is outdated.
+func (r Revocations) IsEmpty() bool { return !r.All && r.countIDs() == 0 }
 
-// RevocationsSince compares s with an older snapshot. It skips the structure that
-// both share. Access that was granted after old and lost before s is in neither
-// snapshot, so callers must check what they authorized between the two themselves.
-func (s *Snapshot) RevocationsSince(old *Snapshot) (revocations Revocations) {
-	for before := range old.routers.rows.NotSharedWith(&s.routers.rows) {
-		after := s.routers.rows.Get(before.Id)
-		if after == nil || isKeyReplaced(before.PublicKey, after.PublicKey) || !policy.ContainsAll(after.Attributes, before.Attributes) {
-			return Revocations{All: true}
+func (r Revocations) countIDs() int { return len(r.Identities) + len(r.Services) + len(r.Routers) }
+
+// normalize establishes the invariants of the fields.
+func (r *Revocations) normalize() {
+	r.Identities = sortUnique(r.Identities)
+	r.Services = sortUnique(r.Services)
+	r.Routers = sortUnique(r.Routers)
+	if r.All || r.countIDs() > maxListedRevocations {
+		*r = Revocations{All: true}
+	}
+}
+
+// revocationHistory is a ring of the latest revoking transactions. A comparison of two snapshots
+// would miss access that was granted and lost again between them. It is not part of the stream.
+type revocationHistory struct {
+	entries persistent.Vector[*historyEntry]
+	// count is the number of entries ever added.
+	count uint64
+	// completeAfter is an index after which no entry is missing.
+	completeAfter uint64
+}
+
+type historyEntry struct {
+	index       uint64
+	revocations Revocations
+}
+
+func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
+	slot := uint32(h.count % historyLength)
+	if evicted := h.entries.Get(slot); evicted != nil {
+		h.completeAfter = evicted.index
+	}
+	h.entries.Set(owner, slot, entry)
+	h.count++
+}
+
+// RevocationsSince covers every transaction after index. A new cluster epoch may have undone any grant.
+func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
+	history := &s.history
+	if index < history.completeAfter || index>>epochShift < s.index>>epochShift {
+		return Revocations{All: true}
+	}
+	for age := uint64(1); age <= min(history.count, historyLength) && !revocations.All; age++ {
+		entry := history.entries.Get(uint32((history.count - age) % historyLength))
+		if entry.index <= index {
+			break
+		}
+		revocations.All = entry.revocations.All
+		revocations.Identities = append(revocations.Identities, entry.revocations.Identities...)
+		revocations.Services = append(revocations.Services, entry.revocations.Services...)
+		revocations.Routers = append(revocations.Routers, entry.revocations.Routers...)
+		if revocations.countIDs() > 4*maxListedRevocations {
+			revocations.normalize()
 		}
 	}
-	for before := range old.policies.rows.NotSharedWith(&s.policies.rows) {
-		revocations.addRule(old, old.rules.Rule(before.Id), s.rules.Rule(before.Id))
-		if revocations.All {
-			return Revocations{All: true}
-		}
-	}
-	for before := range old.services.rows.NotSharedWith(&s.services.rows) {
-		if after := s.services.rows.Get(before.Id); after == nil || !policy.ContainsAll(after.Attributes, before.Attributes) ||
-			after.CloseOnSessionExpiry && !before.CloseOnSessionExpiry {
-			revocations.Services = append(revocations.Services, ids.Service(before.Id))
-		}
-	}
-	for before := range old.terminators.rows.NotSharedWith(&s.terminators.rows) {
-		if after := s.terminators.rows.Get(before.Id); after.GetServiceId() != before.ServiceId || after.GetRouterId() != before.RouterId {
-			revocations.Services = append(revocations.Services, ids.Service(before.ServiceId))
-		}
-	}
-	revocations.addIdentities(&old.identities, &s.identities)
-	slices.Sort(revocations.Identities)
-	slices.Sort(revocations.Services)
-	revocations.Identities, revocations.Services = slices.Compact(revocations.Identities), slices.Compact(revocations.Services)
+	revocations.normalize()
 	return revocations
+}
+
+// recordRevocations adds the finished transaction to the history. It skips the structure that the
+// states before and after it share.
+func (e *edit) recordRevocations() {
+	var revocations Revocations
+	old, current := e.base, e.Snapshot
+	revocations.All = areSessionsOutdated(old, current)
+	for before := range old.routers.rows.NotSharedWith(&current.routers.rows) {
+		after := current.routers.rows.Get(before.Id)
+		if after == nil || isKeyReplaced(before.PublicKey, after.PublicKey) || !policy.ContainsAll(after.Attributes, before.Attributes) {
+			revocations.Routers = append(revocations.Routers, ids.Router(before.Id))
+		}
+	}
+	for before := range old.policies.rows.NotSharedWith(&current.policies.rows) {
+		if !revocations.All {
+			revocations.addRule(old, old.rules.Rule(before.Id), current.rules.Rule(before.Id))
+			revocations.normalize()
+		}
+	}
+	revocations.addServices(old, current)
+	revocations.addIdentities(&old.identities, &current.identities)
+	if revocations.normalize(); !revocations.IsEmpty() {
+		e.accessVersion = e.index
+		e.history.add(e.owner, &historyEntry{e.index, revocations})
+	}
+}
+
+// areSessionsOutdated reports whether a token, a ticket or a statement may have become invalid.
+func areSessionsOutdated(old, current *Snapshot) bool {
+	for before := range old.controllers.rows.NotSharedWith(&current.controllers.rows) {
+		for _, key := range before.SigningKeys {
+			if isKeyReplaced(key.PublicKey, current.SigningKey(ids.Controller(before.Id), key.Id)) {
+				return true
+			}
+		}
+	}
+	hasNewSettings := current.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS) == current.index
+	return hasNewSettings && (current.SessionTTL() < old.SessionTTL() || current.MaxIsolation() < old.MaxIsolation())
 }
 
 func isKeyReplaced(before, after []byte) bool {
 	return len(before) > 0 && string(before) != string(after)
 }
-
-// maxListedServices bounds the cost of a transaction that removes many wide policies.
-const maxListedServices = 1 << 16
 
 func (r *Revocations) addRule(old *Snapshot, before, after *policy.Rule) {
 	keepsTargets := after != nil && after.Action == before.Action && after.Targets.Covers(&before.Targets)
@@ -71,11 +140,29 @@ func (r *Revocations) addRule(old *Snapshot, before, after *policy.Rule) {
 				r.Identities = append(r.Identities, ids.Identity(id))
 			}
 		}
-	case before.Action == apiv1.Action_ACTION_USE_ROUTER || before.Targets.All || len(r.Services) > maxListedServices:
+	case before.Targets.All:
 		r.All = true
+	case before.Action == apiv1.Action_ACTION_USE_ROUTER:
+		for _, id := range old.selectIDs(apiv1.Kind_KIND_ROUTER, &before.Targets) {
+			r.Routers = append(r.Routers, ids.Router(id))
+		}
 	default:
-		for _, id := range old.selectIDs(apiv1.Kind_KIND_SERVICE, &before.Targets) {
+		for _, id := range old.catalog.ListSelected(&before.Targets) {
 			r.Services = append(r.Services, ids.Service(id))
+		}
+	}
+}
+
+func (r *Revocations) addServices(old, current *Snapshot) {
+	for before := range old.services.rows.NotSharedWith(&current.services.rows) {
+		r.Services = append(r.Services, ids.Service(before.Id))
+	}
+	for before := range old.terminators.rows.NotSharedWith(&current.terminators.rows) {
+		r.Services = append(r.Services, ids.Service(before.ServiceId))
+	}
+	for _, pair := range [2][2]*Snapshot{{old, current}, {current, old}} {
+		for settings := range pair[0].hostSettings.rows.NotSharedWith(&pair[1].hostSettings.rows) {
+			r.Services = append(r.Services, ids.Service(settings.ServiceId))
 		}
 	}
 }

@@ -26,6 +26,8 @@ type Snapshot struct {
 	lastIDs       [kindCount]uint32
 	versions      [kindCount]uint64
 	accessVersion uint64
+	viewVersion   uint64
+	history       revocationHistory
 
 	identities   identityTable
 	services     table[*apiv1.Service]
@@ -73,8 +75,11 @@ func (s *Snapshot) Index() uint64 { return s.index }
 // Version returns the index of the last change to an object of a known kind.
 func (s *Snapshot) Version(kind apiv1.Kind) uint64 { return s.versions[kind] }
 
-// AccessVersion returns the index of the last change that may have revoked access.
+// AccessVersion returns the index of the last transaction whose Revocations were not empty.
 func (s *Snapshot) AccessVersion() uint64 { return s.accessVersion }
+
+// ViewVersion returns an index after which the View of no identity has changed.
+func (s *Snapshot) ViewVersion() uint64 { return s.viewVersion }
 
 // Identity looks up an identity by ID.
 func (s *Snapshot) Identity(id ids.Identity) (Identity, bool) {

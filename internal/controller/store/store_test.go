@@ -69,7 +69,7 @@ func TestReadersSeeWholeTransactions(t *testing.T) {
 				changed, snapshot := store.Changed(), store.Current()
 				count = snapshot.Count(identityKind)
 				identity, _ := snapshot.IdentityByName(fmt.Sprint("n", count))
-				if count != snapshot.Count(policyKind) || count > 0 && len(snapshot.View(identity.ID).Encoded) == 0 {
+				if count != snapshot.Count(policyKind) || count > 0 && len(snapshot.View(identity.ID).ServiceIDs) == 0 {
 					t.Errorf("index=%d shows part of a transaction", snapshot.Index())
 				}
 				if _, err := snapshot.DryRun(Put(&apiv1.Identity{Name: "dry"}, newPolicy("dry", dial, selectAny("a"), selectAll()))); err != nil {

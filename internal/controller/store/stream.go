@@ -155,6 +155,8 @@ func ReadSnapshot(reader io.Reader) (*Snapshot, error) {
 	} else if !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("read end of snapshot: %w", err)
 	}
+	snapshot.history.completeAfter = snapshot.accessVersion
+	snapshot.viewVersion = snapshot.index
 	snapshot.catalog = snapshot.catalog.Update(snapshot.services.rows)
 	return snapshot, nil
 }

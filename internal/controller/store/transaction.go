@@ -180,14 +180,16 @@ func (e *edit) recordChanges() {
 			e.result.CreatedCount++
 		default:
 			e.result.UpdatedCount++
+			if object.kind == apiv1.Kind_KIND_IDENTITY {
+				e.viewVersion = e.index
+			}
 		}
 	}
 	if e.versions[apiv1.Kind_KIND_SERVICE] == e.index || e.versions[apiv1.Kind_KIND_POLICY] == e.index {
 		e.catalog = e.catalog.Update(e.services.rows)
+		e.viewVersion = e.index
 	}
-	if !e.RevocationsSince(e.base).IsEmpty() {
-		e.accessVersion = e.index
-	}
+	e.recordRevocations()
 }
 
 // storeBody writes a body that is in stored form, and reports whether anything changed.

@@ -273,20 +273,20 @@ func TestRevocationsAreNarrow(t *testing.T) {
 		transaction *apiv1.Transaction
 		expected    string
 	}{
-		"creation":        {Put(&apiv1.Identity{Name: "a"}, &apiv1.Service{Name: "a"}, &apiv1.Router{Name: "a"}, newPolicy("a", dial, selectAll(), selectAll())), "{false [] []}"},
-		"first key":       {Put(&apiv1.Identity{Name: "host", PublicKey: deriveKey("host")}), "{false [] []}"},
-		"added attribute": {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1", "x"}}), "{false [] []}"},
-		"widened policy":  {Put(newPolicy("dial-warehouse", dial, selectAny("scanner", "x"), selectAll())), "{false [] []}"},
-		"replaced key":    {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1"}, PublicKey: deriveKey("x")}), "{false [2] []}"},
-		"dial policy":     {newDelete(policyKind, "dial-warehouse"), "{false [] [1]}"},
-		"named policy":    {newDelete(policyKind, "bind-wms"), "{false [3] []}"},
-		"terminator":      {newDelete(apiv1.Kind_KIND_TERMINATOR, "payroll-1"), "{false [] [2]}"},
-		"router policy":   {newDelete(policyKind, "routers"), "{true [] []}"},
+		"creation":        {Put(&apiv1.Identity{Name: "a"}, &apiv1.Service{Name: "a"}, &apiv1.Router{Name: "a"}, newPolicy("a", dial, selectAll(), selectAll())), "{false [] [] []}"},
+		"first key":       {Put(&apiv1.Identity{Name: "host", PublicKey: deriveKey("host")}), "{false [] [] []}"},
+		"added attribute": {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1", "x"}}), "{false [] [] []}"},
+		"widened policy":  {Put(newPolicy("dial-warehouse", dial, selectAny("scanner", "x"), selectAll())), "{false [] [] []}"},
+		"replaced key":    {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1"}, PublicKey: deriveKey("x")}), "{false [2] [] []}"},
+		"dial policy":     {newDelete(policyKind, "dial-warehouse"), "{false [] [1] []}"},
+		"named policy":    {newDelete(policyKind, "bind-wms"), "{false [3] [] []}"},
+		"terminator":      {newDelete(apiv1.Kind_KIND_TERMINATOR, "payroll-1"), "{false [] [2] []}"},
+		"router policy":   {newDelete(policyKind, "routers"), "{true [] [] []}"},
 	} {
 		f := &fixture{base, t}
 		f.apply(testCase.transaction)
-		revocations := f.RevocationsSince(base)
-		if text := fmt.Sprint(revocations); text != testCase.expected || revocations.IsEmpty() != (f.AccessVersion() == 0) {
+		revocations := f.RevocationsSince(base.Index())
+		if text := fmt.Sprint(revocations); text != testCase.expected || revocations.IsEmpty() != (f.AccessVersion() == base.AccessVersion()) {
 			t.Errorf("%s: revocations = %s with access version %d, expected %s", name, text, f.AccessVersion(), testCase.expected)
 		}
 	}

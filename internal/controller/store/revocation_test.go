@@ -1,0 +1,40 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
+	f := newWarehouse(t)
+	start := f.Index()
+	f.apply(Put(newPolicy("brief", dial, selectNames("host"), selectNames("payroll"))))
+	f.apply(newDelete(policyKind, "brief"))
+	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] []}" {
+		t.Errorf("revocations = %s, expected only identity 3", text)
+	}
+	if revocations := f.RevocationsSince(f.Index()); !revocations.IsEmpty() {
+		t.Errorf("revocations = %v after the last index", revocations)
+	}
+	for cost := range uint32(historyLength) {
+		f.apply(Put(&apiv1.HostSettings{Service: "wms", Host: "host", Cost: cost}))
+	}
+	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] []} {false [] [1] []}" {
+		t.Errorf("revocations = %s, expected everything before the oldest entry, and service 1 from there", text)
+	}
+}
+
+func TestRemovedSigningKeyAndNewEpochOutdateEverything(t *testing.T) {
+	f := newWarehouse(t)
+	if !f.advance(1 << epochShift).RevocationsSince(f.Index()).All {
+		t.Error("a new cluster epoch outdated nothing")
+	}
+	f.apply(&apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetSigningKeys{SetSigningKeys: &apiv1.SetSigningKeys{
+		Controller: "c1", Keys: []*apiv1.SigningKey{{Id: 2, PublicKey: deriveKey("next")}},
+	}}}}})
+	if !f.RevocationsSince(f.Index() - 1).All {
+		t.Error("a removed signing key outdated nothing")
+	}
+}
