@@ -1,50 +1,38 @@
+// Package transport frames and schedules what nodes send on their TLS
+// connections. docs/transport.md describes the format and the algorithms.
 package transport
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"runtime"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
-// A frame is a 4-byte big-endian payload length, a FrameType and the payload.
-const headerSize = 6
-
-// maxPooledSize bounds the buffers that are kept for reuse.
-const maxPooledSize = 8 << 20
-
-// maxDelayedSize is one TLS record. A longer queue gains nothing by waiting.
-const maxDelayedSize = 16 << 10
+// maxDelayedSize bounds the background frames that wait to share a write.
+const maxDelayedSize = 8 << 10
 
 var (
-	// ErrQueueFull means that the frame was dropped and the connection is still usable.
+	// ErrQueueFull means that a frame was dropped. After Send the connection is still usable.
 	ErrQueueFull = errors.New("send queue is full")
-	// ErrFrameTooLarge means that a frame exceeds Limits.MaxFrameSize.
+	// ErrFrameTooLarge means that a received frame exceeds Limits.MaxFrameSize.
 	ErrFrameTooLarge = errors.New("frame is too large")
-)
-
-// An idle connection holds no buffer and no writer goroutine.
-var (
-	sendBuffers    = sync.Pool{New: func() any { return new([]byte) }}
-	receiveBuffers = sync.Pool{New: func() any { return new([]byte) }}
+	// ErrInvalidChunk means that the peer violated the framing.
+	ErrInvalidChunk = errors.New("invalid chunk")
 )
 
 // Limits bounds a connection's memory, in bytes.
 type Limits struct {
 	// MaxFrameSize bounds the payload of a received frame.
 	MaxFrameSize int
-	// MaxQueueSize is the backlog at which Send refuses frames. SendMessage
-	// has twice as much, so that data cannot crowd out signaling.
+	// MaxQueueSize bounds each class's backlog of frames from Send. One identity
+	// gets at most two thirds of it, and one circuit a third. SendMessage has twice as much.
 	MaxQueueSize int
 }
 
@@ -54,223 +42,180 @@ type Message interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-// Conn sends and receives frames. Sending never blocks, is safe for concurrent
-// use and batches the frames that queue up during one write. One goroutine at
-// a time may call ReadFrame.
+type connState uint8
+
+const (
+	stateOpen connState = iota
+	// stateClosing accepts no frame, and writes the queued ones.
+	stateClosing
+	stateClosed
+)
+
+// Conn sends and receives frames. Sending never blocks and is safe for concurrent
+// use. One goroutine must keep calling ReadFrame, which also reads the hop's acknowledgments.
 type Conn struct {
-	transport    net.Conn
-	limits       Limits
-	lastReceived atomic.Int64
-	header       [headerSize]byte
-	received     *[]byte
-	// These three belong to the reader's goroutine. See SendReply.
-	batch     Batch
-	readCount uint64
+	// stream carries the chunks. It is a TLS connection over socket, or socket itself.
+	stream io.ReadWriter
+	socket *socket
+	limits Limits
+	reader reader
 
-	// mutex is a leaf in every lock order.
-	mutex    sync.Mutex
-	queue    *[]byte
-	flushing bool
-	draining bool
-	closed   bool
-	// flushAt is 0 unless flushTimer is armed for delayed frames.
-	flushAt    clock.Instant
-	flushTimer *time.Timer
+	// mutex guards the fields below. It is a leaf in every lock order.
+	mutex sync.Mutex
+	state connState
+	// output holds the chunks of the next write, which window has counted.
+	output *buffer
+	// queue is nil unless frames wait for the window.
+	queue  *scheduler
+	window window
+	// isWriting says that some goroutine is in write, and will see new frames.
+	isWriting bool
+	// batch is the last Batch that got this connection and has not been flushed.
+	batch *Batch
+	// owed is what the next write must acknowledge.
+	owed owedAcknowledgment
+	// delayTimer writes background frames. It is nil until the first, and runs if isDelaying.
+	delayTimer *time.Timer
+	isDelaying bool
 }
 
-// NewConn takes ownership of transport, whose handshake is complete.
-func NewConn(transport net.Conn, limits Limits) *Conn {
-	conn := &Conn{transport: transport, limits: limits}
-	conn.lastReceived.Store(int64(clock.ReadProcessClock()))
-	return conn
+// NewConn takes ownership of conn, whose handshake is complete. A connection
+// from DialTLS or ServeTLS needs fewer system calls than another TLS connection.
+func NewConn(conn net.Conn, limits Limits) *Conn {
+	created := &Conn{limits: limits, stream: conn}
+	if secured, ok := conn.(*tls.Conn); ok {
+		created.socket, _ = secured.NetConn().(*socket)
+	}
+	if created.socket == nil {
+		created.socket = &socket{Conn: conn}
+		created.stream = created.socket
+	}
+	created.window.limit = newInFlightLimit(created.socket.handshake.roundTrip)
+	created.socket.attach(created)
+	return created
 }
 
-// ReadFrame returns the next frame. The payload is valid until the next call.
-func (c *Conn) ReadFrame() (Frame, error) {
-	if c.received != nil {
-		releaseBuffer(&receiveBuffers, c.received)
-		c.received = nil
-	}
-	c.readCount++
-	if _, err := io.ReadFull(c.transport, c.header[:]); err != nil {
-		return Frame{}, err
-	}
-	size := int64(binary.BigEndian.Uint32(c.header[:]))
-	if size > int64(c.limits.MaxFrameSize) {
-		return Frame{}, fmt.Errorf("%w: size=%d limit=%d", ErrFrameTooLarge, size, c.limits.MaxFrameSize)
-	}
-	c.received = receiveBuffers.Get().(*[]byte)
-	*c.received = slices.Grow(*c.received, int(size))[:size]
-	if _, err := io.ReadFull(c.transport, *c.received); err != nil {
-		return Frame{}, err
-	}
-	c.lastReceived.Store(int64(clock.ReadProcessClock()))
-	return Frame{protocol.FrameType(c.header[4]), protocol.Flags(c.header[5]), *c.received}, nil
-}
+// RemoteAddr returns the peer's address.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
-// ReadMessage decodes the next frame, which must be a FrameMessage, into message.
-func (c *Conn) ReadMessage(message interface{ UnmarshalVT(encoded []byte) error }) error {
-	frame, err := c.ReadFrame()
-	frameType, payload := frame.Type, frame.Payload
-	if err != nil {
-		return err
-	}
-	if frameType != protocol.FrameMessage {
-		return fmt.Errorf("frame type is %d, expected %d", frameType, protocol.FrameMessage)
-	}
-	return message.UnmarshalVT(payload)
-}
+// LastReceived returns when the last byte arrived, on clock.ReadProcessClock.
+func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.socket.receivedAt.Load()) }
 
-// LastReceived returns when the last frame arrived, on clock.ReadProcessClock.
-func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.lastReceived.Load()) }
-
-// Send queues one frame whose payload is a copy of parts, concatenated.
-func (c *Conn) Send(_ *Batch, _ protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, parts ...[]byte) error {
+// Send queues one frame whose payload is a copy of parts, concatenated. The frames
+// of one flow and class keep their order. The frame is written when batch is flushed, or
+// by another goroutine if batch is nil. ErrQueueFull means that flow is over its quota.
+func (c *Conn) Send(batch *Batch, flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, parts ...[]byte) error {
+	if frameType == frameHop || frameType > maxFrameType {
+		return fmt.Errorf("frame type is %d, expected 1 to %d", frameType, maxFrameType)
+	}
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	payload, err := c.reserveFrame(frameType, flags, size, c.limits.MaxQueueSize, 0)
-	if err != nil {
-		return err
-	}
-	for _, part := range parts {
-		payload = payload[copy(payload, part):]
-	}
-	return nil
+	return c.send(batch, flow, queuedFrame{frameType: frameType, flags: flags}, size, func(payload []byte) error {
+		for _, part := range parts {
+			payload = payload[copy(payload, part):]
+		}
+		return nil
+	})
 }
 
-// SendMessage queues message as a FrameMessage. Signaling must not be lost
-// unnoticed, so ErrQueueFull also closes the connection.
-func (c *Conn) SendMessage(_ *Batch, _ protocol.Flow, flags protocol.Flags, message Message) error {
-	size := message.SizeVT()
-	c.mutex.Lock()
-	payload, err := c.reserveFrame(protocol.FrameMessage, flags, size, 2*c.limits.MaxQueueSize, 0)
-	if err == nil {
-		_, err = message.MarshalToSizedBufferVT(payload)
-	}
-	c.mutex.Unlock()
+// SendMessage is like Send for a FrameMessage, which is never dropped unnoticed:
+// every error also closes the connection.
+func (c *Conn) SendMessage(batch *Batch, flow protocol.Flow, flags protocol.Flags, message Message) error {
+	frame := queuedFrame{frameType: protocol.FrameMessage, flags: flags, isReliable: true}
+	err := c.send(batch, flow, frame, message.SizeVT(), func(payload []byte) error {
+		_, err := message.MarshalToSizedBufferVT(payload)
+		return err
+	})
 	if err != nil && !errors.Is(err, net.ErrClosed) {
 		c.Close()
+		return fmt.Errorf("send a message to peer=%s: %w", c.RemoteAddr(), err)
 	}
 	return err
 }
 
-// QueueSize returns the bytes that wait for the next write.
+// send calls fill with the space for a payload of size bytes.
+func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size int, fill func(payload []byte) error) error {
+	now := clock.ReadProcessClock()
+	circuit := newCircuitKey(flow, frame.flags)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state != stateOpen {
+		return net.ErrClosed
+	}
+	var err error
+	canDelay := false
+	// The order of frames matters only if some of them must wait.
+	if c.queue == nil && c.output.size()+size <= maxWriteSize && c.window.hasRoom(size, now) {
+		err = fill(appendChunk(&c.output, chunkHeader{frameType: frame.frameType, flags: frame.flags, size: size}))
+		hasProbe := c.recordChunk(headerSize+size, now)
+		canDelay = circuit.class == classBackground && !hasProbe && c.output.size() < maxDelayedSize
+	} else {
+		if c.queue == nil {
+			c.queue = schedulers.Get().(*scheduler)
+		} else if !c.admit(circuit, frame, size) {
+			return ErrQueueFull
+		}
+		frame.queuedAt = now
+		err = fill(c.queue.enqueue(circuit, frame, size, c.window.computeInterval()))
+	}
+	switch {
+	case err != nil:
+		c.discardFrames()
+	case canDelay:
+		c.delayWrite()
+	default:
+		c.requestWrite(batch)
+	}
+	return err
+}
+
+func (c *Conn) admit(circuit nodeKey, frame queuedFrame, size int) bool {
+	if frame.isReliable {
+		return c.queue.getCost(nodeKey{class: circuit.class, level: levelClass}) < 2*c.limits.MaxQueueSize
+	}
+	return c.queue.hasQuota(circuit, size, c.limits.MaxQueueSize)
+}
+
+// DropFlow discards the frames from Send that wait in the data class of flow.
+func (c *Conn) DropFlow(flow protocol.Flow) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queue != nil {
+		c.queue.dropCircuit(newCircuitKey(flow, 0))
+		c.releaseEmptyQueue()
+	}
+}
+
+// releaseEmptyQueue requires mutex and a queue.
+func (c *Conn) releaseEmptyQueue() {
+	if c.queue.isEmpty() {
+		c.queue.root = node{}
+		schedulers.Put(c.queue)
+		c.queue = nil
+	}
+}
+
+// QueueSize returns the bytes that wait to be written.
 func (c *Conn) QueueSize() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.queue == nil {
-		return 0
+		return c.output.size()
 	}
-	return len(*c.queue)
+	return c.output.size() + c.queue.root.cost
 }
 
-// reserveFrame appends a frame header and returns the space for its payload.
-// The caller holds mutex until it has filled that space.
-func (c *Conn) reserveFrame(frameType protocol.FrameType, flags protocol.Flags, size, queueLimit int, maxDelay time.Duration) ([]byte, error) {
-	if c.closed || c.draining {
-		return nil, net.ErrClosed
-	}
-	if c.queue == nil {
-		c.queue = sendBuffers.Get().(*[]byte)
-	}
-	queue := *c.queue
-	if len(queue) >= queueLimit {
-		return nil, ErrQueueFull
-	}
-	if cap(queue)-len(queue) < headerSize+size {
-		// append grows a large slice by only a quarter, which copies a burst many times.
-		queue = slices.Grow(queue, max(headerSize+size, len(queue)))
-	}
-	queue = append(binary.BigEndian.AppendUint32(queue, uint32(size)), byte(frameType), byte(flags))
-	*c.queue = queue[:len(queue)+size]
-	if maxDelay == 0 || len(*c.queue) >= maxDelayedSize {
-		c.startFlush()
-	} else {
-		c.scheduleFlush(maxDelay)
-	}
-	return (*c.queue)[len(queue):], nil
-}
-
-// startFlush and scheduleFlush require mutex.
-func (c *Conn) startFlush() {
-	if c.flushAt != 0 {
-		c.flushAt = 0
-		c.flushTimer.Stop()
-	}
-	if !c.flushing && c.queue != nil {
-		c.flushing = true
-		go c.flushQueue()
-	}
-}
-
-func (c *Conn) scheduleFlush(delay time.Duration) {
-	deadline := clock.ReadProcessClock().Add(delay)
-	if c.flushing || c.flushAt != 0 && c.flushAt <= deadline {
-		return
-	}
-	c.flushAt = deadline
-	if c.flushTimer != nil {
-		c.flushTimer.Reset(delay)
-		return
-	}
-	c.flushTimer = time.AfterFunc(delay, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.startFlush()
-	})
-}
-
-// growStack makes a new goroutine's stack grow once while it is shallow.
-// Otherwise it is copied several times inside each TLS write.
-//
-//go:noinline
-func growStack() {
-	var padding [5 << 10]byte
-	runtime.KeepAlive(&padding)
-}
-
-func (c *Conn) flushQueue() {
-	growStack()
-	for {
-		c.mutex.Lock()
-		batch, draining := c.queue, c.draining
-		c.queue = nil
-		c.flushing = batch != nil
-		c.mutex.Unlock()
-		if batch == nil {
-			if draining {
-				c.Close()
-			}
-			return
-		}
-		c.writeBatch(batch)
-	}
-}
-
-func (c *Conn) writeBatch(batch *[]byte) {
-	_, err := c.transport.Write(*batch)
-	releaseBuffer(&sendBuffers, batch)
-	if err != nil {
-		c.Close()
-	}
-}
-
-// CloseAfterFlush closes the connection once the queued frames are written,
+// CloseAfterFlush closes the connection once the queued frames are delivered,
 // or after timeout. It does not block.
 func (c *Conn) CloseAfterFlush(timeout time.Duration) {
 	c.mutex.Lock()
-	c.draining = true
-	c.startFlush()
-	flushing := c.flushing
-	c.mutex.Unlock()
-	if flushing {
+	defer c.mutex.Unlock()
+	if c.state == stateOpen {
+		c.state = stateClosing
+		c.requestWrite(nil)
 		time.AfterFunc(timeout, c.Close)
-	} else {
-		c.Close()
 	}
 }
 
@@ -278,48 +223,19 @@ func (c *Conn) CloseAfterFlush(timeout time.Duration) {
 // sends no TLS alert, which could block on a silent peer.
 func (c *Conn) Close() {
 	c.mutex.Lock()
-	alreadyClosed := c.closed
-	c.closed, c.queue = true, nil
+	c.discardFrames()
 	c.mutex.Unlock()
-	if alreadyClosed {
-		return
+	conn := c.socket.Conn
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
 	}
-	transport := c.transport
-	if secured, ok := transport.(*tls.Conn); ok {
-		transport = secured.NetConn()
-	}
-	_ = transport.Close()
+	_ = conn.Close()
 }
 
-func releaseBuffer(pool *sync.Pool, buffer *[]byte) {
-	if cap(*buffer) <= maxPooledSize {
-		*buffer = (*buffer)[:0]
-		pool.Put(buffer)
-	}
+// discardFrames ends the sending side. It requires mutex.
+func (c *Conn) discardFrames() {
+	c.state = stateClosed
+	c.output = nil
+	c.queue = nil
+	c.cancelDelay()
 }
-
-// Frame is a received frame.
-type Frame struct {
-	Type    protocol.FrameType
-	Flags   protocol.Flags
-	Payload []byte
-}
-
-// Batch collects the connections that have new frames. The zero value is ready for one goroutine.
-type Batch struct{}
-
-// Flush writes the new frames without blocking.
-func (b *Batch) Flush() {}
-
-// ReaderBatch returns the Batch that ReadFrame flushes before it blocks.
-func (c *Conn) ReaderBatch() *Batch { return &c.batch }
-
-// ReadCount is for the goroutine that calls ReadFrame, and is positive after the first frame.
-// Two frames have the same count only if both had arrived before ReadFrame returned the first.
-func (c *Conn) ReadCount() uint64 { return c.readCount }
-
-// DropFlow discards the queued data frames of flow.
-func (c *Conn) DropFlow(protocol.Flow) {}
-
-// RemoteAddr returns the peer's address.
-func (c *Conn) RemoteAddr() net.Addr { return c.transport.RemoteAddr() }

@@ -1,14 +1,11 @@
-// Package transport frames and schedules what nodes send on their TLS connections.
 package transport
 
 import (
 	"context"
 	"net"
-	"time"
-)
 
-// HandshakeTimeout bounds a TLS handshake.
-const HandshakeTimeout = 20 * time.Second
+	"github.com/wirrin-logistics/holdfast/internal/netdial"
+)
 
 // Network opens TCP connections.
 type Network interface {
@@ -19,9 +16,9 @@ type Network interface {
 // TCP is the real Network. Protocols have their own heartbeats, so TCP keepalive is off.
 type TCP struct{}
 
-// Dial connects to address.
+// Dial connects to address, through the HTTP proxy that the environment selects.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	return netdial.Dial(ctx, address)
 }
 
 // Listen listens on address.

@@ -1,0 +1,188 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+)
+
+// progressInterval is how long a chunk may arrive in pieces before the peer is
+// told that bytes still arrive. Its liveness probes wait behind that chunk.
+const progressInterval = 100 * time.Millisecond
+
+// Frame is a received frame.
+type Frame struct {
+	Type    protocol.FrameType
+	Flags   protocol.Flags
+	Payload []byte
+}
+
+// reader is the state of the goroutine that calls ReadFrame.
+type reader struct {
+	batch Batch
+	// receivedCount is what an acknowledgment reports. The writer reads it.
+	receivedCount atomic.Uint32
+	// socketReadCount counts the socket's reads, of which chunkReadCount were for the current chunk.
+	socketReadCount uint64
+	chunkReadCount  int
+	// isInPayload says that the current chunk's header has been read.
+	isInPayload bool
+	// partialSince is the start of a run of reads that all ended inside a chunk, or 0.
+	partialSince clock.Instant
+	scratch      [timedAcknowledgmentSize]byte
+	// payload belongs to the frame that ReadFrame returned last.
+	payload *buffer
+	// lanes holds the incomplete frames, whose sizes add up to laneSize. It is nil until the first fragment.
+	lanes    *[laneCount]*buffer
+	laneSize int
+}
+
+// ReaderBatch returns the Batch of the goroutine that calls ReadFrame, which flushes it before it blocks or fails.
+func (c *Conn) ReaderBatch() *Batch { return &c.reader.batch }
+
+// ReadCount is for the goroutine that calls ReadFrame, and is positive after the
+// first frame. Two frames have the same count only if both had arrived
+// before ReadFrame returned the first.
+func (c *Conn) ReadCount() uint64 { return c.reader.socketReadCount + 1 }
+
+// ReadFrame returns the next frame. Its payload is valid until the next call.
+func (c *Conn) ReadFrame() (Frame, error) {
+	c.reader.payload.release()
+	c.reader.payload = nil
+	for {
+		header, err := c.readChunk()
+		if err != nil {
+			c.reader.batch.Flush()
+			return Frame{}, err
+		}
+		if c.reader.payload != nil {
+			return Frame{Type: header.frameType, Flags: header.flags, Payload: c.reader.payload.bytes}, nil
+		}
+	}
+}
+
+// ReadMessage decodes the next frame, which must be a FrameMessage, into message.
+func (c *Conn) ReadMessage(message interface{ UnmarshalVT(encoded []byte) error }) error {
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frame.Type != protocol.FrameMessage {
+		return fmt.Errorf("frame type is %d, expected %d", frame.Type, protocol.FrameMessage)
+	}
+	return message.UnmarshalVT(frame.Payload)
+}
+
+// readChunk sets reader.payload if the chunk completes a frame.
+func (c *Conn) readChunk() (chunkHeader, error) {
+	r := &c.reader
+	r.chunkReadCount = 0
+	r.isInPayload = false
+	if _, err := io.ReadFull(c.stream, r.scratch[:headerSize]); err != nil {
+		return chunkHeader{}, err
+	}
+	r.isInPayload = true
+	header := parseChunkHeader(r.scratch[:])
+	if header.frameType == frameHop {
+		return header, c.readHopChunk(header)
+	}
+	target, err := c.selectBuffer(header)
+	if err != nil {
+		return header, err
+	}
+	if _, err := io.ReadFull(c.stream, extendBuffer(target, header.size)); err != nil {
+		return header, err
+	}
+	r.receivedCount.Add(uint32(headerSize + header.size))
+	if header.lane != 0 && header.isLast {
+		r.payload = *target
+		r.laneSize -= r.payload.size()
+		*target = nil
+	}
+	return header, nil
+}
+
+// selectBuffer checks the limits, and returns the buffer that the chunk's payload extends.
+func (c *Conn) selectBuffer(header chunkHeader) (**buffer, error) {
+	r := &c.reader
+	target := &r.payload
+	if header.lane > laneCount {
+		return nil, fmt.Errorf("%w: lane=%d limit=%d", ErrInvalidChunk, header.lane, laneCount)
+	}
+	if header.lane != 0 {
+		if r.lanes == nil {
+			r.lanes = new([laneCount]*buffer)
+		}
+		target = &r.lanes[header.lane-1]
+		r.laneSize += header.size
+	}
+	maxSize := c.limits.MaxFrameSize
+	if size := (*target).size() + header.size; size > maxSize {
+		return nil, fmt.Errorf("%w: size=%d limit=%d", ErrFrameTooLarge, size, maxSize)
+	}
+	if limit := maxSize + (laneCount-1)*protocol.MaxDataFrameSize; r.laneSize > limit {
+		return nil, fmt.Errorf("%w: incomplete_size=%d limit=%d", ErrInvalidChunk, r.laneSize, limit)
+	}
+	return target, nil
+}
+
+func (c *Conn) readHopChunk(header chunkHeader) error {
+	r := &c.reader
+	if header.size != probeSize && header.size != acknowledgmentSize && header.size != timedAcknowledgmentSize {
+		return fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
+	}
+	payload := r.scratch[:header.size]
+	if _, err := io.ReadFull(c.stream, payload); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if header.size == probeSize {
+		c.owed.hasProbe = true
+		c.owed.probeOffset = r.receivedCount.Load()
+		c.owed.probeArrivalUs = toMicroseconds(c.LastReceived())
+		c.requestWrite(&r.batch)
+		return nil
+	}
+
+	offset := binary.BigEndian.Uint32(payload)
+	if header.size == timedAcknowledgmentSize {
+		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
+			sample := delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
+			c.window.limit.observe(sample, c.socket.readKernelState)
+		}
+	}
+	if !c.window.acknowledge(offset) {
+		return fmt.Errorf("%w: acknowledged=%d, expected %d to %d", ErrInvalidChunk, offset, c.window.acknowledged, c.window.sent)
+	}
+	if c.queue != nil || c.state == stateClosing {
+		c.requestWrite(&r.batch)
+	}
+	return nil
+}
+
+// prepareRead is called by the socket before each read that may block.
+func (c *Conn) prepareRead() {
+	r := &c.reader
+	isPartial := r.isInPayload || r.chunkReadCount > 0
+	r.socketReadCount++
+	r.chunkReadCount++
+	switch receivedAt := c.LastReceived(); {
+	case !isPartial:
+		r.partialSince = 0
+	case r.partialSince == 0:
+		r.partialSince = receivedAt
+	case receivedAt.Sub(r.partialSince) >= progressInterval:
+		r.partialSince = receivedAt
+		c.mutex.Lock()
+		c.owed.isDue = true
+		c.requestWrite(&r.batch)
+		c.mutex.Unlock()
+	}
+	r.batch.Flush()
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+const (
+	// minProbeInterval makes a write fill one packet, with its probe and its TLS record.
+	minProbeInterval = 1400
+	maxProbeInterval = 256 << 10
+	// probePeriod is the time between the probes of a saturated hop.
+	probePeriod = 2 * time.Millisecond
+	// maxPendingProbes bounds the memory of a hop whose peer does not answer.
+	maxPendingProbes = 1024
+	// minFragmentSize keeps the headers a small share of the bytes.
+	minFragmentSize = 128
+	// minExpeditedSize is the least that signaling and sparse flows may send beyond the limit.
+	minExpeditedSize = 4 << 10
+)
+
+// probe is a request for a timed acknowledgment.
+type probe struct {
+	// offset is the count of sent bytes before the probe, and inFlight the unacknowledged part of them.
+	offset   uint32
+	inFlight int
+	sentAt   clock.Instant
+}
+
+// window counts a hop's bytes in flight, and decides when to probe. The bytes
+// are divided into intervals. An interval starts only below the limit, and ends with
+// a probe unless the hop is quiet. window does no I/O and is not safe for concurrent use.
+type window struct {
+	limit inFlightLimit
+	// These are counts of bytes, modulo 2^32.
+	sent, acknowledged, intervalStart uint32
+	// probes holds the unanswered probes, oldest first.
+	probes []probe
+}
+
+func (w *window) inFlight() int { return int(w.sent - w.acknowledged) }
+
+// computeInterval returns the bytes between two probes.
+func (w *window) computeInterval() int {
+	interval := w.limit.size / 4
+	if roundTrip := w.limit.latency.Smoothed(); w.limit.isSaturated() && roundTrip > 0 {
+		interval = min(interval, int(int64(w.limit.size)*int64(probePeriod)/int64(roundTrip)))
+	}
+	return min(max(interval, minProbeInterval), maxProbeInterval)
+}
+
+// hasRoom reports whether size more bytes are within the limit.
+func (w *window) hasRoom(size int, now clock.Instant) bool {
+	return w.inFlight()+size <= w.limit.get(now)
+}
+
+// computeBudget returns what the scheduler may send next, if anything.
+func (w *window) computeBudget(now clock.Instant) (budget sendBudget, canSend bool) {
+	interval := w.computeInterval()
+	limit := w.limit.get(now)
+	budget = sendBudget{
+		quantum:         interval,
+		fragmentSize:    max(interval-int(w.sent-w.intervalStart)-headerSize, minFragmentSize),
+		isExpeditedOnly: int(int32(w.intervalStart-w.acknowledged)) >= limit,
+		markDelay:       max(minMarkDelay, w.limit.latency.Smoothed()),
+	}
+	return budget, w.inFlight() < limit+interval+max(minExpeditedSize, limit/4)
+}
+
+// recordSent counts a chunk of size bytes, and reports whether a probe must follow it.
+func (w *window) recordSent(size int) (shouldProbe bool) {
+	w.sent += uint32(size)
+	if int(w.sent-w.intervalStart) < w.computeInterval() {
+		return false
+	}
+	w.intervalStart = w.sent
+	isQuiet := !w.limit.isSaturated() && w.inFlight() < min(w.limit.size/4, maxProbeInterval)
+	return !isQuiet && len(w.probes) < maxPendingProbes
+}
+
+func (w *window) recordProbe(now clock.Instant) {
+	w.probes = append(w.probes, probe{offset: w.sent, inFlight: w.inFlight(), sentAt: now})
+}
+
+// acknowledge records that the peer has received offset bytes. It reports
+// whether offset lies between the last acknowledgment and the bytes sent.
+func (w *window) acknowledge(offset uint32) (isValid bool) {
+	if offset-w.acknowledged > w.sent-w.acknowledged {
+		return false
+	}
+	w.acknowledged = offset
+	return true
+}
+
+// takeProbe removes the probe at offset, and the earlier ones, which its answer covers.
+func (w *window) takeProbe(offset uint32) (answered probe, isFound bool) {
+	index := slices.IndexFunc(w.probes, func(pending probe) bool { return pending.offset == offset })
+	if index < 0 {
+		return probe{}, false
+	}
+	answered = w.probes[index]
+	w.probes = slices.Delete(w.probes, 0, index+1)
+	return answered, true
+}
