@@ -67,6 +67,9 @@ type inFlightLimit struct {
 	// foreignDelay is the queue that the last drain did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreignDelay time.Duration
+	// reverseDelay is the least wait of an answer since the start of the last round. With
+	// each answer's own wait, two saturated directions would raise each other's limits without end.
+	reverseDelay time.Duration
 
 	round limitRound
 	// clearRounds counts the consecutive rounds without a queue of this hop's own.
@@ -87,6 +90,8 @@ type limitRound struct {
 	// minDelay and maxSize are the least queueing delay and the greatest limit among the samples.
 	minDelay time.Duration
 	maxSize  int
+	// minReverseDelay is the least wait of an answer.
+	minReverseDelay time.Duration
 }
 
 // limitDrain empties the hop's own queue to measure foreignDelay. Drains start
@@ -134,6 +139,11 @@ func (l *inFlightLimit) observe(sample delaySample, readKernel func() (kernelSta
 	roundTrip := max(sample.answeredAt.Sub(sample.sentAt), time.Microsecond)
 	delay := l.measureForwardDelay(sample, roundTrip)
 	l.latency.Observe(roundTrip)
+	reverseDelay := roundTrip - l.baseRoundTrip - delay
+	if l.round.sampleCount == 0 || reverseDelay < l.round.minReverseDelay {
+		l.round.minReverseDelay = reverseDelay
+	}
+	l.reverseDelay = min(l.reverseDelay, reverseDelay)
 	if !l.isClear(delay) {
 		if kernel, isAvailable := readKernel(); isAvailable {
 			delay = l.excludeRecovery(delay, sample, kernel)
@@ -144,13 +154,13 @@ func (l *inFlightLimit) observe(sample delaySample, readKernel func() (kernelSta
 	// rate is in bytes per nanosecond.
 	rate := float64(sample.inFlight) / float64(roundTrip)
 	allowedDelay := l.foreignDelay + max(l.computeTargetDelay(), l.foreignDelay)
-	size := min(int(rate*float64(roundTrip-delay+allowedDelay)), 2*sample.inFlight) + additiveSize
+	size := min(int(rate*float64(roundTrip-delay-reverseDelay+l.reverseDelay+allowedDelay)), 2*sample.inFlight) + additiveSize
 	if l.isClear(delay) && l.clearRounds >= growthRounds {
 		size = max(size, sample.inFlight+sample.inFlight*min(l.clearRounds/growthRounds, 2)/2)
 	}
 	l.size = min(max(l.size, size), maxLimit)
 
-	if l.advanceDrain(sample, delay, int(rate*float64(roundTrip-delay))) {
+	if l.advanceDrain(sample, delay, int(rate*float64(l.baseRoundTrip))) {
 		l.round = limitRound{startedAt: sample.answeredAt}
 		return
 	}
@@ -244,6 +254,7 @@ func (l *inFlightLimit) advanceRound(sample delaySample, delay time.Duration, si
 		l.clearRounds = 0
 		l.size = max(min(l.size, round.maxSize), l.size/4, minLimit)
 	}
+	l.reverseDelay = round.minReverseDelay
 	l.saturatedRounds = max(0, l.saturatedRounds-1)
 	*round = limitRound{startedAt: sample.answeredAt}
 }
