@@ -74,7 +74,7 @@ type Conn struct {
 	batch *Batch
 	// owed is what the next write must acknowledge.
 	owed owedAcknowledgment
-	// delayTimer writes background frames. It is nil until the first, and runs if isDelaying.
+	// delayTimer writes background or paced frames. It is nil until the first, and runs if isDelaying.
 	delayTimer *time.Timer
 	isDelaying bool
 }
@@ -164,7 +164,7 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	case err != nil:
 		c.discardFrames()
 	case canDelay:
-		c.delayWrite()
+		c.delayWrite(protocol.MaxBackgroundDelay)
 	default:
 		c.requestWrite(batch)
 	}

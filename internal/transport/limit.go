@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/liveness"
 )
 
 const (
@@ -13,104 +12,70 @@ const (
 	maxLimit     = 32 << 20
 
 	// minTargetDelay is the least standing queue that a saturated hop keeps beneath the scheduler.
-	minTargetDelay = 4 * time.Millisecond
+	minTargetDelay = 6 * time.Millisecond
 	// additiveSize is added to each limit, so that the hops of one line converge on equal rates.
 	additiveSize = 256
 
 	// A round lasts one round trip, and at least these.
 	minRoundDuration = 5 * time.Millisecond
 	minRoundSamples  = 4
-	// The limit grows by half after this many rounds without a queue, and doubles after twice as many.
-	growthRounds = 2
-	// saturationRounds is how many rounds a hop counts as saturated after its limit delayed a frame.
+	maxRoundDuration = 500 * time.Millisecond
+	// Each round without a queue doubles the limit's growth. After doublingRounds of them, the limit itself doubles.
+	doublingRounds = 6
+	// saturationRounds is how many rounds a hop counts as saturated after it delayed a frame.
 	saturationRounds = 4
 
 	// The time between two drains is minDrainPeriod, doubled until it has drainPeriodRoundTrips.
 	minDrainPeriod        = time.Second
 	drainPeriodRoundTrips = 12
 	minDrainDuration      = 30 * time.Millisecond
-
-	// lossRoundTrips is how long after a retransmission the kernel's view of the queue is used.
-	lossRoundTrips = 4
 )
-
-// delaySample is an answered probe.
-type delaySample struct {
-	probe
-	answeredAt clock.Instant
-	// wall is answeredAt on the wall clock.
-	wall time.Time
-	// arrivalUs is the probe's arrival on the peer's clock, in microseconds modulo 2^32.
-	arrivalUs uint32
-}
-
-// kernelState is the kernel's view of a TCP connection's sending side.
-type kernelState struct {
-	retransmissionCount uint32
-	unsentSize          int
-	// queueDelay is the smoothed round trip minus the least one.
-	queueDelay time.Duration
-}
 
 // inFlightLimit sizes a hop's bytes in flight, so that the line is full and the
 // rest of the queue stays in the scheduler. By Little's law, a probe that followed
 // n bytes and waited q of its round trip r would have waited t behind n(r-q+t)/r bytes.
 // journal/transport-window.md has the alternatives and their measurements.
 type inFlightLimit struct {
-	size    int
-	latency liveness.Estimator
-
-	// baseRoundTrip is the least round trip, or 0 if none is known.
-	baseRoundTrip time.Duration
-	// baseTransitUs is a probe's arrival on the peer's clock minus its departure, with no queue.
-	baseTransitUs uint32
-	// foreignDelay is the queue that the last drain did not remove. Other traffic
+	delayMeter
+	size int
+	// foreign is the queue that the last drain did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
-	foreignDelay time.Duration
-	// reverseDelay is the least wait of an answer since the start of the last round. With
-	// each answer's own wait, two saturated directions would raise each other's limits without end.
-	reverseDelay time.Duration
+	foreign queueDelays
 
 	round limitRound
-	// clearRounds counts the consecutive rounds without a queue of this hop's own.
+	// clearRounds counts the consecutive rounds without a queue of this hop's own, up to doublingRounds.
 	clearRounds int
 	// saturatedRounds counts down from saturationRounds.
 	saturatedRounds int
-
-	drain limitDrain
-
-	// retransmissionCount is the kernel's last one, which last changed at retransmittedAt.
-	retransmissionCount uint32
-	retransmittedAt     clock.Instant
+	drain           limitDrain
 }
 
 type limitRound struct {
 	startedAt   clock.Instant
 	sampleCount int
-	// minDelay and maxSize are the least queueing delay and the greatest limit among the samples.
-	minDelay time.Duration
-	maxSize  int
-	// minReverseDelay is the least wait of an answer.
-	minReverseDelay time.Duration
+	// isClear says that a sample found no queue of this hop's own.
+	isClear bool
+	// maxSize is the greatest limit that a sample asked for.
+	maxSize int
 }
 
-// limitDrain empties the hop's own queue to measure foreignDelay. Drains start
+// limitDrain empties the hop's own queue to measure the foreign one. Drains start
 // at multiples of their period on the wall clock, so the hops that share a line drain together.
 type limitDrain struct {
-	// period is the number of the wall clock's period in which the last drain started.
+	// period is the wall clock at the last sample, in units of minDrainPeriod.
 	period int64
 	// isActive holds until a probe from after endsAt is answered.
 	isActive bool
 	// size replaces the limit until endsAt.
 	size   int
 	endsAt clock.Instant
-	// minDelay is the least queueing delay since the drain started.
-	minDelay time.Duration
+	// least holds the least delays since the drain started.
+	least queueDelays
 }
 
 // newInFlightLimit takes the round trip of the handshake, or 0.
 func newInFlightLimit(roundTrip time.Duration) inFlightLimit {
-	return inFlightLimit{size: initialLimit, baseRoundTrip: roundTrip, clearRounds: 2 * growthRounds}
+	return inFlightLimit{delayMeter: delayMeter{baseRoundTrip: roundTrip}, size: initialLimit, clearRounds: doublingRounds}
 }
 
 func (l *inFlightLimit) get(now clock.Instant) int {
@@ -120,95 +85,52 @@ func (l *inFlightLimit) get(now clock.Instant) int {
 	return l.size
 }
 
-// recordBlocked records that the limit delayed a frame.
+// recordBlocked records that the hop delayed a frame.
 func (l *inFlightLimit) recordBlocked() { l.saturatedRounds = saturationRounds }
 
 func (l *inFlightLimit) isSaturated() bool { return l.saturatedRounds > 0 }
 
-func (l *inFlightLimit) computeTargetDelay() time.Duration {
-	return max(minTargetDelay, l.baseRoundTrip/8)
-}
-
-// isClear reports whether delay shows no queue of this hop's own.
-func (l *inFlightLimit) isClear(delay time.Duration) bool {
-	return delay < l.foreignDelay+max(l.computeTargetDelay(), l.foreignDelay)/4
-}
-
 // observe adjusts the limit. readKernel returns false where the kernel's state is not available.
-func (l *inFlightLimit) observe(sample delaySample, readKernel func() (kernelState, bool)) {
-	roundTrip := max(sample.answeredAt.Sub(sample.sentAt), time.Microsecond)
-	delay := l.measureForwardDelay(sample, roundTrip)
-	l.latency.Observe(roundTrip)
-	reverseDelay := roundTrip - l.baseRoundTrip - delay
-	if l.round.sampleCount == 0 || reverseDelay < l.round.minReverseDelay {
-		l.round.minReverseDelay = reverseDelay
-	}
-	l.reverseDelay = min(l.reverseDelay, reverseDelay)
-	if !l.isClear(delay) {
+func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelState, bool)) {
+	delays := l.measure(sample)
+	target := max(minTargetDelay, l.baseRoundTrip/8)
+	if delays.forward+delays.reverse > target/4 {
 		if kernel, isAvailable := readKernel(); isAvailable {
-			delay = l.excludeRecovery(delay, sample, kernel)
+			delays = l.excludeRecovery(delays, sample, kernel, l.size)
 		}
 	}
-	l.foreignDelay = min(l.foreignDelay, delay)
+	l.foreign.lowerTo(delays)
 
-	// rate is in bytes per nanosecond.
-	rate := float64(sample.inFlight) / float64(roundTrip)
-	allowedDelay := l.foreignDelay + max(l.computeTargetDelay(), l.foreignDelay)
-	size := min(int(rate*float64(roundTrip-delay-reverseDelay+l.reverseDelay+allowedDelay)), 2*sample.inFlight) + additiveSize
-	if l.isClear(delay) && l.clearRounds >= growthRounds {
-		size = max(size, sample.inFlight+sample.inFlight*min(l.clearRounds/growthRounds, 2)/2)
+	// Against foreign traffic, the hop may add as much queue again.
+	allowedDelay := max(target, l.foreign.forward)
+	ownDelay := delays.forward - l.foreign.forward
+	// Two saturated directions share one round trip, so each yields to part of the other's queue.
+	peerDelay := max(0, delays.reverse-2*l.foreign.reverse)
+	isClear := ownDelay < allowedDelay/4 && peerDelay < target
+
+	bytesPerNanosecond := float64(sample.inFlight) / float64(sample.roundTrip())
+	size := int(bytesPerNanosecond * float64(sample.roundTrip()+allowedDelay-ownDelay-peerDelay*2/3))
+	size = min(size, 2*sample.inFlight) + additiveSize
+	if isClear {
+		size = max(size, sample.inFlight+sample.inFlight>>(doublingRounds-l.clearRounds))
 	}
 	l.size = min(max(l.size, size), maxLimit)
 
-	if l.advanceDrain(sample, delay, int(rate*float64(l.baseRoundTrip))) {
+	if l.advanceDrain(sample, delays, int(bytesPerNanosecond*float64(l.baseRoundTrip))) {
 		l.round = limitRound{startedAt: sample.answeredAt}
-		return
+	} else {
+		l.advanceRound(sample, isClear, size)
 	}
-	l.advanceRound(sample, delay, size)
-}
-
-// measureForwardDelay returns the time that the probe spent in queues. The
-// answer's wait does not count, because this hop's limit cannot shorten it.
-func (l *inFlightLimit) measureForwardDelay(sample delaySample, roundTrip time.Duration) time.Duration {
-	if l.baseRoundTrip == 0 || roundTrip < l.baseRoundTrip {
-		l.baseRoundTrip = roundTrip
-	}
-	// The delay lies between 0 and that of both directions, which corrects the clocks' offset and drift.
-	delay := roundTrip - l.baseRoundTrip
-	transitUs := sample.arrivalUs - toMicroseconds(sample.sentAt)
-	if l.latency.HasSample() {
-		delay = min(delay, max(0, time.Duration(int32(transitUs-l.baseTransitUs))*time.Microsecond))
-	}
-	l.baseTransitUs = transitUs - uint32(delay.Microseconds())
-	return delay
-}
-
-func toMicroseconds(instant clock.Instant) uint32 {
-	return uint32(time.Duration(instant).Microseconds())
-}
-
-// excludeRecovery returns delay without the wait for TCP's retransmissions, which is no queue.
-func (l *inFlightLimit) excludeRecovery(delay time.Duration, sample delaySample, kernel kernelState) time.Duration {
-	if kernel.retransmissionCount != l.retransmissionCount {
-		l.retransmissionCount = kernel.retransmissionCount
-		l.retransmittedAt = sample.answeredAt
-	}
-	roundTrip := l.latency.Smoothed()
-	if l.retransmissionCount == 0 || sample.answeredAt.Sub(l.retransmittedAt) > lossRoundTrips*roundTrip {
-		return delay
-	}
-	unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(l.size))
-	return min(delay, kernel.queueDelay+unsentDelay)
 }
 
 // advanceDrain reports whether sample belongs to a drain. emptySize is the limit at which no queue would remain.
-func (l *inFlightLimit) advanceDrain(sample delaySample, delay time.Duration, emptySize int) bool {
+func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays, emptySize int) bool {
 	drain := &l.drain
 	if drain.isActive {
-		drain.minDelay = min(drain.minDelay, delay)
+		drain.least.lowerTo(delays)
 		if sample.sentAt >= drain.endsAt {
 			drain.isActive = false
-			l.foreignDelay = drain.minDelay
+			l.foreign = drain.least
 		}
 		return true
 	}
@@ -219,7 +141,7 @@ func (l *inFlightLimit) advanceDrain(sample delaySample, delay time.Duration, em
 	}
 	period := sample.wall.UnixNano() / int64(minDrainPeriod)
 	// A hop that has just become busy has missed the start of the period.
-	isDue := period != drain.period && period%stride == 0 && period-drain.period == 1
+	isDue := period == drain.period+1 && period%stride == 0
 	drain.period = period
 	if !isDue || !l.isSaturated() {
 		return false
@@ -227,26 +149,25 @@ func (l *inFlightLimit) advanceDrain(sample delaySample, delay time.Duration, em
 	drain.isActive = true
 	drain.size = max(emptySize*3/4, l.size/4)
 	drain.endsAt = sample.answeredAt.Add(max(roundTrip, minDrainDuration))
-	drain.minDelay = delay
+	drain.least = delays
 	return true
 }
 
 // advanceRound lowers the limit if every sample of a round asks for that.
-func (l *inFlightLimit) advanceRound(sample delaySample, delay time.Duration, size int) {
+func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool, size int) {
 	round := &l.round
-	if round.sampleCount == 0 || delay < round.minDelay {
-		round.minDelay = delay
-	}
+	round.isClear = round.isClear || isClear
 	round.maxSize = max(round.maxSize, size)
 	round.sampleCount++
-	isComplete := sample.sentAt >= round.startedAt &&
-		round.sampleCount >= minRoundSamples &&
-		sample.answeredAt.Sub(round.startedAt) >= minRoundDuration
-	if !isComplete {
+	duration := sample.answeredAt.Sub(round.startedAt)
+	isComplete := sample.sentAt >= round.startedAt && round.sampleCount >= minRoundSamples && duration >= minRoundDuration
+	// Behind a queue of seconds, one round trip is too long to wait.
+	isOverdue := round.sampleCount > 1 && sample.roundTrip() > maxRoundDuration+2*l.baseRoundTrip && duration > maxRoundDuration
+	if !isComplete && !isOverdue {
 		return
 	}
-	if l.isClear(round.minDelay) {
-		l.clearRounds++
+	if round.isClear {
+		l.clearRounds = min(l.clearRounds+1, doublingRounds)
 		if !l.isSaturated() {
 			l.size = max(l.size, min(l.size+l.size/4, initialLimit))
 		}
@@ -254,7 +175,6 @@ func (l *inFlightLimit) advanceRound(sample delaySample, delay time.Duration, si
 		l.clearRounds = 0
 		l.size = max(min(l.size, round.maxSize), l.size/4, minLimit)
 	}
-	l.reverseDelay = round.minReverseDelay
 	l.saturatedRounds = max(0, l.saturatedRounds-1)
 	*round = limitRound{startedAt: sample.answeredAt}
 }

@@ -144,6 +144,8 @@ func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 		{20e6, 20 * time.Millisecond, 3, 64, false, 15 * time.Millisecond},
 		{20e6, 20 * time.Millisecond, 1, 64, true, 15 * time.Millisecond},
 		{50e6, 70 * time.Millisecond, 1, 1, false, 20 * time.Millisecond},
+		{7e6, 40 * time.Millisecond, 1, 64, true, 15 * time.Millisecond},
+		{10e6, 20 * time.Millisecond, 3, 64, true, 15 * time.Millisecond},
 		{1e6, 600 * time.Millisecond, 1, 4, false, 150 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
@@ -160,7 +162,12 @@ func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 					time.Sleep(700 * time.Millisecond)
 				}
 				duration := max(3*time.Second, 20*testCase.roundTrip)
-				load.check(duration, duration, 0.87*testCase.bitsPerSecond, testCase.maxDelay)
+				// Packet headers take 3.5% of the line, and the other direction's acknowledgments up to 5%.
+				minShare := 0.9
+				if testCase.isBidirectional {
+					minShare = 0.82
+				}
+				load.check(duration, duration, minShare*testCase.bitsPerSecond, testCase.maxDelay)
 			})
 		})
 	}
@@ -234,7 +241,7 @@ func TestRecoveryFromLossIsNotAQueue(t *testing.T) {
 			if isRetransmitting {
 				kernel.retransmissionCount++
 			}
-			sample := delaySample{probe: probe{inFlight: min(limit.size, 1<<20), sentAt: now.Add(-2 * roundTrip)}, answeredAt: now, arrivalUs: toMicroseconds(now)}
+			sample := &delaySample{probe: probe{inFlight: min(limit.size, 1<<20), sentAt: now.Add(-2 * roundTrip)}, answeredAt: now, arrivalUs: toMicroseconds(now)}
 			limit.observe(sample, func() (kernelState, bool) { return kernel, true })
 		}
 		return limit.size

@@ -153,7 +153,7 @@ func (c *Conn) readHopChunk(header chunkHeader) error {
 	offset := binary.BigEndian.Uint32(payload)
 	if header.size == timedAcknowledgmentSize {
 		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
-			sample := delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
+			sample := &delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
 			c.window.limit.observe(sample, c.socket.readKernelState)
 		}
 	}

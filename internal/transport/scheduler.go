@@ -88,11 +88,20 @@ func (s *scheduler) hasQuota(circuit nodeKey, size, limit int) bool {
 	classCost := s.getCost(nodeKey{class: circuit.class, level: levelClass})
 	freeSize := limit - classCost
 	identityCost := s.getCost(circuit.parent())
-	circuitCost := s.getCost(circuit)
-	if circuitCost == 0 && size <= maxSparseSize {
+	leaf := s.nodes[circuit]
+	if leaf == nil && size <= maxSparseSize {
 		return identityCost < 2*freeSize
 	}
-	return classCost == 0 || circuitCost+size <= freeSize-identityCost
+	if leaf == nil {
+		return classCost == 0 || size <= freeSize-identityCost
+	}
+	if size <= protocol.MaxUrgentSegmentSize {
+		// This may be the sender's probe for what was dropped.
+		return identityCost+leaf.cost < 2*freeSize
+	}
+	// A receiver has no use for what follows a gap, so the drops continue until the queue is empty.
+	leaf.isOverQuota = leaf.isOverQuota || leaf.cost+size > freeSize-identityCost
+	return !leaf.isOverQuota
 }
 
 // enqueue appends frame to the circuit's queue, and returns the space for its payload.

@@ -83,6 +83,8 @@ type node struct {
 
 	// head and tail are the queue of a node at levelCircuit.
 	head, tail *queuedFrame
+	// isOverQuota says that a frame of this circuit was dropped.
+	isOverQuota bool
 }
 
 // link makes n the last node of the given tier of its parent.

@@ -13,6 +13,9 @@ const (
 	maxProbeInterval = 256 << 10
 	// probePeriod is the time between the probes of a saturated hop.
 	probePeriod = 2 * time.Millisecond
+	// pacingGain is a saturated hop's greatest rate over its mean one. Without pacing,
+	// the acknowledgments of two saturated directions bunch up and leave the line idle.
+	pacingGain = 1.15
 	// maxPendingProbes bounds the memory of a hop whose peer does not answer.
 	maxPendingProbes = 1024
 	// minFragmentSize keeps the headers a small share of the bytes.
@@ -38,6 +41,8 @@ type window struct {
 	sent, acknowledged, intervalStart uint32
 	// probes holds the unanswered probes, oldest first.
 	probes []probe
+	// pacedUntil is when a saturated hop may start its next interval, or 0.
+	pacedUntil clock.Instant
 }
 
 func (w *window) inFlight() int { return int(w.sent - w.acknowledged) }
@@ -53,8 +58,10 @@ func (w *window) computeInterval() int {
 
 // hasRoom reports whether size more bytes are within the limit.
 func (w *window) hasRoom(size int, now clock.Instant) bool {
-	return w.inFlight()+size <= w.limit.get(now)
+	return w.inFlight()+size <= w.limit.get(now) && !w.isPaced(now)
 }
+
+func (w *window) isPaced(now clock.Instant) bool { return w.pacedUntil != 0 && now < w.pacedUntil }
 
 // computeBudget returns what the scheduler may send next, if anything.
 func (w *window) computeBudget(now clock.Instant) (budget sendBudget, canSend bool) {
@@ -63,17 +70,23 @@ func (w *window) computeBudget(now clock.Instant) (budget sendBudget, canSend bo
 	budget = sendBudget{
 		quantum:         interval,
 		fragmentSize:    max(interval-int(w.sent-w.intervalStart)-headerSize, minFragmentSize),
-		isExpeditedOnly: int(int32(w.intervalStart-w.acknowledged)) >= limit,
+		isExpeditedOnly: int(int32(w.intervalStart-w.acknowledged)) >= limit || w.isPaced(now),
 		markDelay:       max(minMarkDelay, w.limit.latency.Smoothed()),
 	}
 	return budget, w.inFlight() < limit+interval+max(minExpeditedSize, limit/4)
 }
 
 // recordSent counts a chunk of size bytes, and reports whether a probe must follow it.
-func (w *window) recordSent(size int) (shouldProbe bool) {
+func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	w.sent += uint32(size)
 	if int(w.sent-w.intervalStart) < w.computeInterval() {
 		return false
+	}
+	if w.limit.isSaturated() {
+		share := float64(w.sent-w.intervalStart) / (pacingGain * float64(w.limit.get(now)))
+		// After a cut of the limit, the mean round trip still includes the old queue.
+		roundTrip := min(w.limit.latency.Smoothed(), w.limit.lastRoundTrip*5/4)
+		w.pacedUntil = max(w.pacedUntil, now.Add(-probePeriod)).Add(time.Duration(share * float64(roundTrip)))
 	}
 	w.intervalStart = w.sent
 	isQuiet := !w.limit.isSaturated() && w.inFlight() < min(w.limit.size/4, maxProbeInterval)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 const (
@@ -68,16 +67,17 @@ func (c *Conn) requestWrite(batch *Batch) {
 	}
 }
 
-func (c *Conn) delayWrite() {
+// delayWrite causes a write after delay, unless one happens or is due before then.
+func (c *Conn) delayWrite(delay time.Duration) {
 	if c.isDelaying {
 		return
 	}
 	c.isDelaying = true
 	if c.delayTimer != nil {
-		c.delayTimer.Reset(protocol.MaxBackgroundDelay)
+		c.delayTimer.Reset(delay)
 		return
 	}
-	c.delayTimer = time.AfterFunc(protocol.MaxBackgroundDelay, func() {
+	c.delayTimer = time.AfterFunc(delay, func() {
 		growStack()
 		c.mutex.Lock()
 		if c.isWriting {
@@ -161,11 +161,11 @@ func (c *Conn) takeOutput() *buffer {
 	if c.state == stateClosed {
 		return nil
 	}
+	c.cancelDelay()
 	if c.queue != nil {
 		c.dequeueChunks(clock.ReadProcessClock())
 	}
 	c.appendAcknowledgment()
-	c.cancelDelay()
 	output := c.output
 	c.output = nil
 	return output
@@ -188,7 +188,9 @@ func (c *Conn) dequeueChunks(now clock.Instant) {
 			c.recordChunk(size, now)
 		} else if c.queue != nil {
 			c.window.limit.recordBlocked()
-			if len(c.window.probes) == 0 {
+			if c.window.isPaced(now) {
+				c.delayWrite(c.window.pacedUntil.Sub(now))
+			} else if len(c.window.probes) == 0 {
 				c.appendProbe(now)
 			}
 			return
@@ -198,7 +200,7 @@ func (c *Conn) dequeueChunks(now clock.Instant) {
 
 // recordChunk counts the last chunk of output, and reports whether it appended a probe.
 func (c *Conn) recordChunk(size int, now clock.Instant) (hasProbe bool) {
-	if hasProbe = c.window.recordSent(size); hasProbe {
+	if hasProbe = c.window.recordSent(size, now); hasProbe {
 		c.appendProbe(now)
 	}
 	return hasProbe

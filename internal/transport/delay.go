@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+)
+
+// lossRoundTrips is how long after a retransmission the kernel's view of the queue is used.
+const lossRoundTrips = 4
+
+// delaySample is an answered probe.
+type delaySample struct {
+	probe
+	answeredAt clock.Instant
+	// wall is answeredAt on the wall clock.
+	wall time.Time
+	// arrivalUs is the probe's arrival on the peer's clock, in microseconds modulo 2^32.
+	arrivalUs uint32
+}
+
+func (s *delaySample) roundTrip() time.Duration {
+	return max(s.answeredAt.Sub(s.sentAt), time.Microsecond)
+}
+
+func toMicroseconds(instant clock.Instant) uint32 {
+	return uint32(time.Duration(instant).Microseconds())
+}
+
+// queueDelays holds the time that a probe and its answer spent in queues.
+type queueDelays struct{ forward, reverse time.Duration }
+
+// lowerTo lowers each direction's delay to that of other.
+func (d *queueDelays) lowerTo(other queueDelays) {
+	d.forward = min(d.forward, other.forward)
+	d.reverse = min(d.reverse, other.reverse)
+}
+
+// kernelState is the kernel's view of a TCP connection's sending side.
+type kernelState struct {
+	retransmissionCount uint32
+	unsentSize          int
+	// queueDelay is the smoothed round trip minus the least one.
+	queueDelay time.Duration
+}
+
+// delayMeter splits a probe's round trip into the distance and the two directions' queues.
+type delayMeter struct {
+	latency liveness.Estimator
+	// lastRoundTrip is the last sample's.
+	lastRoundTrip time.Duration
+	// baseRoundTrip is the least round trip, or 0 if none is known.
+	baseRoundTrip time.Duration
+	// baseTransitUs is a probe's arrival on the peer's clock minus its departure, with no queue.
+	baseTransitUs uint32
+	// retransmissionCount is the kernel's last one, which last changed at retransmittedAt.
+	retransmissionCount uint32
+	retransmittedAt     clock.Instant
+}
+
+func (m *delayMeter) measure(sample *delaySample) queueDelays {
+	roundTrip := sample.roundTrip()
+	if m.baseRoundTrip == 0 || roundTrip < m.baseRoundTrip {
+		m.baseRoundTrip = roundTrip
+	}
+	// The forward delay lies between 0 and total, which corrects the clocks' offset and drift.
+	total := roundTrip - m.baseRoundTrip
+	forward := total
+	transitUs := sample.arrivalUs - toMicroseconds(sample.sentAt)
+	if m.latency.HasSample() {
+		forward = min(total, max(0, time.Duration(int32(transitUs-m.baseTransitUs))*time.Microsecond))
+	}
+	m.baseTransitUs = transitUs - uint32(forward.Microseconds())
+	m.latency.Observe(roundTrip)
+	m.lastRoundTrip = roundTrip
+	return queueDelays{forward: forward, reverse: total - forward}
+}
+
+// excludeRecovery returns delays without the wait for TCP's retransmissions, which is no queue.
+func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, kernel kernelState, limit int) queueDelays {
+	if kernel.retransmissionCount != m.retransmissionCount {
+		m.retransmissionCount = kernel.retransmissionCount
+		m.retransmittedAt = sample.answeredAt
+	}
+	roundTrip := m.latency.Smoothed()
+	if m.retransmissionCount != 0 && sample.answeredAt.Sub(m.retransmittedAt) <= lossRoundTrips*roundTrip {
+		unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(limit))
+		delays.lowerTo(queueDelays{forward: kernel.queueDelay + unsentDelay})
+	}
+	return delays
+}
