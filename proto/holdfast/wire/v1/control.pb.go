@@ -1305,8 +1305,10 @@ func (x *RouterIncarnation) GetIncarnation() uint64 {
 
 // BlockList carries pending blocks between controllers that cannot reach each other.
 type BlockList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Blocks        []*RelayedBlock        `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Blocks []*RelayedBlock        `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// From a controller: the index of its state. In a reply, that state has settled every omitted block.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1348,13 @@ func (x *BlockList) GetBlocks() []*RelayedBlock {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *BlockList) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type RelayedBlock struct {
@@ -4844,9 +4853,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0fpresence_digest\x18\x02 \x01(\x06R\x0epresenceDigest\"R\n" +
 	"\x11RouterIncarnation\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"C\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"Y\n" +
 	"\tBlockList\x126\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\"R\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"R\n" +
 	"\fRelayedBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12!\n" +

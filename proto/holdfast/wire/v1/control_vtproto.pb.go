@@ -576,6 +576,7 @@ func (m *BlockList) CloneVT() *BlockList {
 		return (*BlockList)(nil)
 	}
 	r := new(BlockList)
+	r.Index = m.Index
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*RelayedBlock, len(rhs))
 		for k, v := range rhs {
@@ -3133,6 +3134,9 @@ func (this *BlockList) EqualVT(that *BlockList) bool {
 				return false
 			}
 		}
+	}
+	if this.Index != that.Index {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6476,6 +6480,11 @@ func (m *BlockList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Blocks) > 0 {
 		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
@@ -10435,6 +10444,9 @@ func (m *BlockList) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14922,6 +14934,25 @@ func (m *BlockList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
