@@ -1,11 +1,12 @@
 package circuit
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 const (
@@ -18,21 +19,51 @@ const (
 
 // record is 64 bytes and holds no pointer, so the garbage collector does not scan it.
 type record struct {
-	sequence  uint64
-	epoch     ids.Epoch
-	index     uint64
-	keyPrefix uint64
-	identity  ids.Identity
-	service   ids.Service
-	host      ids.Identity
+	sequence        uint64
+	index           uint64
+	clientKeyPrefix uint64
+	hostKeyPrefix   uint64
+	client          ids.Identity
+	service         ids.Service
+	// target is the ID of a terminator if isHosted is true, and otherwise that of the host.
+	target uint32
 	// hops is the path after the ingress. Table.longPaths holds a longer path.
 	hops     [inlineHopCount]ids.Router
 	hopCount uint8
+	isHosted bool
 	verdict  decision.Verdict
 }
 
-func (r *record) access() decision.Access {
-	return decision.Access{Index: r.index, Client: decision.Party{ID: r.identity, KeyPrefix: r.keyPrefix}, Service: r.service, Host: decision.Party{ID: r.host}}
+func (r *record) host() ids.Identity {
+	if r.isHosted {
+		return 0
+	}
+	return ids.Identity(r.target)
+}
+
+func (r *record) setAccess(access *decision.Access) {
+	r.index = access.Index
+	r.clientKeyPrefix = access.Client.KeyPrefix
+	r.hostKeyPrefix = access.Host.KeyPrefix
+	r.client = access.Client.ID
+	r.service = access.Service
+	r.isHosted = access.Host.ID == 0
+	r.target = cmp.Or(uint32(access.Host.ID), access.Terminator)
+}
+
+func (r *record) buildAccess(ingress, egress ids.Router) decision.Access {
+	access := decision.Access{
+		Index:   r.index,
+		Client:  decision.Party{ID: r.client, KeyPrefix: r.clientKeyPrefix},
+		Host:    decision.Party{ID: r.host(), KeyPrefix: r.hostKeyPrefix},
+		Ingress: ingress,
+		Egress:  egress,
+		Service: r.service,
+	}
+	if r.isHosted {
+		access.Terminator = r.target
+	}
+	return access
 }
 
 // slot is an entry of the hash index.
@@ -60,7 +91,7 @@ func newRecordSet() recordSet {
 func (s *recordSet) at(index int) *record { return &s.chunks[index/chunkLength][index%chunkLength] }
 
 func (s *recordSet) hashSequence(sequence uint64) uint32 {
-	return uint32(wire.HashCircuit(sequence, s.seed))
+	return uint32(protocol.HashCircuit(sequence ^ s.seed))
 }
 
 // findSlot returns the slot of sequence, or the empty slot where it belongs.

@@ -1,6 +1,6 @@
 // Package circuit holds a controller's records of the circuits that it owns.
 // The ingress is the authority on ownership, so a record can be rebuilt from a
-// delegation and is never written to disk.
+// report and is never written to disk.
 package circuit
 
 import (
@@ -10,25 +10,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// MaxPathLength bounds the routers on a path, both ends included. Routers refuse longer ones.
-	MaxPathLength = 8
-	// maxRecordCount bounds the memory that one ingress can hold, at about 350 MB.
-	maxRecordCount = 1 << 22
-)
-
-// Circuit is the input of Table.Put.
-type Circuit struct {
-	Sequence uint64
-	Epoch    ids.Epoch
-	Access   decision.Access
-	// Path starts with the ingress.
-	Path []uint32
-}
+// maxRecordCount bounds the memory that one ingress can hold, at about 350 MB.
+const maxRecordCount = 1 << 22
 
 // Info describes a recorded circuit.
 type Info struct {
@@ -40,21 +27,30 @@ type Info struct {
 	Path     []ids.Router
 }
 
-// AccessCheck judges a circuit against current state.
-type AccessCheck func(access decision.Access, egress ids.Router) decision.Verdict
+// Judge decides whether a circuit may stay open. *decision.State is one.
+type Judge interface {
+	Recheck(access *decision.Access) decision.Verdict
+}
 
-// Table holds the circuits of one incarnation of one ingress. It is not safe for concurrent use.
+// Table holds the circuits of one incarnation of one ingress, at one ownership epoch.
+// It is not safe for concurrent use.
 type Table struct {
 	ingress     ids.Router
 	incarnation ids.Incarnation
-	records     recordSet
+	// epoch never decreases.
+	epoch   ids.Epoch
+	records recordSet
+	// digest is the sum of protocol.HashCircuit over records.
+	digest uint64
 	// longPaths holds the hops that do not fit in a record, by sequence.
 	longPaths map[uint64][]ids.Router
 	// pendingCount is the number of records whose verdict is not decision.Allowed.
 	pendingCount int
+	// access is the argument of each Recheck, which would otherwise be allocated.
+	access decision.Access
 }
 
-// NewTable returns an empty table.
+// NewTable returns an empty table at epoch 0.
 func NewTable(ingress ids.Router, incarnation ids.Incarnation) *Table {
 	return &Table{ingress: ingress, incarnation: incarnation, records: newRecordSet(), longPaths: map[uint64][]ids.Router{}}
 }
@@ -62,105 +58,131 @@ func NewTable(ingress ids.Router, incarnation ids.Incarnation) *Table {
 // Incarnation returns the ingress's incarnation.
 func (t *Table) Incarnation() ids.Incarnation { return t.incarnation }
 
+// Epoch returns the ownership epoch of every record.
+func (t *Table) Epoch() ids.Epoch { return t.epoch }
+
 // Len returns the number of records.
 func (t *Table) Len() int { return t.records.count }
 
-// CheckPath returns INVALID_ARGUMENT unless path can belong to a circuit of ingress.
-func CheckPath(ingress ids.Router, path []uint32) error {
-	if len(path) == 0 || len(path) > MaxPathLength || ids.Router(path[0]) != ingress {
-		return apierror.New(apierror.InvalidArgument, "a path must start at router_id=%d and have at most %d routers: length=%d",
-			ingress, MaxPathLength, len(path))
+// AdvanceEpoch deletes every record if epoch is greater than the table's.
+func (t *Table) AdvanceEpoch(epoch ids.Epoch) {
+	if epoch > t.epoch {
+		*t = *NewTable(t.ingress, t.incarnation)
+		t.epoch = epoch
 	}
-	return nil
 }
 
-// Put records circuit, unless its record has a greater epoch. circuit.Path
-// must pass CheckPath. Unless verdict is decision.Allowed, every CollectRevoked
-// checks the circuit again.
-func (t *Table) Put(circuit *Circuit, verdict decision.Verdict) error {
-	entry := t.records.find(circuit.Sequence)
-	switch {
-	case entry != nil && entry.epoch > circuit.Epoch:
-		return nil
-	case entry == nil && t.records.count >= maxRecordCount:
+// Outcome is the result of Table.Apply.
+type Outcome struct {
+	IsDigestWrong bool
+	// Denied lists the reported circuits that are still open and must close.
+	Denied Denied
+	// OpenedCount includes the circuits that ended before their open was reported.
+	OpenedCount, DelegatedCount, ReroutedCount int
+}
+
+// Denied lists circuits by sequence, according to their verdict.
+type Denied struct{ Revoked, Detached []uint64 }
+
+// Len returns the number of circuits.
+func (d *Denied) Len() int { return len(d.Revoked) + len(d.Detached) }
+
+func (d *Denied) add(entry *record) {
+	switch entry.verdict {
+	case decision.Revoked:
+		d.Revoked = append(d.Revoked, entry.sequence)
+	case decision.Detached:
+		d.Detached = append(d.Detached, entry.sequence)
+	}
+}
+
+// Apply makes the table follow report, and has judge authorize each circuit again. It ignores a
+// report of an earlier epoch, and changes nothing on error.
+func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error) {
+	if err := t.checkReport(report); err != nil {
+		return Outcome{}, err
+	}
+	if ids.Epoch(report.Epoch) < t.epoch {
+		return Outcome{IsDigestWrong: true}, nil
+	}
+	t.AdvanceEpoch(ids.Epoch(report.Epoch))
+	var outcome Outcome
+	var deniedSequences []uint64
+	for _, reported := range report.Circuits {
+		entry := t.records.find(reported.Sequence)
+		switch {
+		case entry != nil:
+			outcome.ReroutedCount++
+		case reported.SourceAddress != "":
+			outcome.OpenedCount++
+		default:
+			outcome.DelegatedCount++
+		}
+		if entry == nil {
+			entry = t.records.add(reported.Sequence)
+			t.digest += protocol.HashCircuit(reported.Sequence)
+		}
+		t.setPath(entry, reported.Path)
+		t.access = decision.DecodeAccess(reported.Access, t.ingress, t.findEgress(entry))
+		entry.setAccess(&t.access)
+		if t.setVerdict(entry, judge.Recheck(&t.access)); entry.verdict != decision.Allowed {
+			deniedSequences = append(deniedSequences, entry.sequence)
+		}
+	}
+	for _, ended := range report.Ended {
+		if entry := t.records.find(ended.GetCircuit().GetSequence()); entry != nil {
+			t.remove(entry)
+		} else if ended.IsOpenUnreported {
+			outcome.OpenedCount++
+		}
+	}
+	for _, sequence := range deniedSequences {
+		if entry := t.records.find(sequence); entry != nil {
+			outcome.Denied.add(entry)
+		}
+	}
+	outcome.IsDigestWrong = t.digest != report.Digest
+	return outcome, nil
+}
+
+func (t *Table) checkReport(report *wirev1.CircuitReport) error {
+	if t.records.count+len(report.Circuits) > maxRecordCount && ids.Epoch(report.Epoch) == t.epoch {
 		return apierror.New(apierror.Overloaded, "router_id=%d has too many circuits: limit=%d", t.ingress, maxRecordCount)
-	case entry == nil:
-		entry = t.records.add(circuit.Sequence)
-	case entry.hopCount > inlineHopCount:
-		delete(t.longPaths, circuit.Sequence)
 	}
-	access := &circuit.Access
-	entry.epoch, entry.index, entry.keyPrefix = circuit.Epoch, access.Index, access.Client.KeyPrefix
-	entry.identity, entry.service, entry.host = access.Client.ID, access.Service, access.Host.ID
-	entry.hopCount = uint8(len(circuit.Path) - 1)
-	if entry.hopCount > inlineHopCount {
-		t.longPaths[circuit.Sequence] = make([]ids.Router, entry.hopCount)
+	for _, reported := range report.Circuits {
+		path := reported.Path
+		if len(path) == 0 || len(path) > protocol.MaxPathLength || ids.Router(path[0]) != t.ingress || slices.Contains(path, 0) {
+			return apierror.New(apierror.InvalidArgument, "the path of sequence=%d must start at router_id=%d and name at most %d routers: length=%d",
+				reported.Sequence, t.ingress, protocol.MaxPathLength, len(path))
+		}
+		if reported.Access.GetIdentityId() == 0 {
+			return apierror.New(apierror.InvalidArgument, "the circuit with sequence=%d has no identity_id", reported.Sequence)
+		}
 	}
-	hops := t.readHops(entry)
-	for i, router := range circuit.Path[1:] {
-		hops[i] = ids.Router(router)
-	}
-	t.setVerdict(entry, verdict)
 	return nil
 }
 
-// Release applies a router's Release message.
-func (t *Table) Release(release *wirev1.Release) {
-	for _, released := range release.Circuits {
-		if entry := t.records.find(released.Sequence); entry != nil && uint64(entry.epoch) <= released.Epoch {
-			t.remove(entry)
-		}
-	}
-	if release.BelowEpoch == 0 {
-		return
-	}
-	// A removal moves the last record, so a descending scan visits each one once.
-	for i := t.records.count - 1; i >= 0; i-- {
-		if entry := t.records.at(i); uint64(entry.epoch) < release.BelowEpoch {
-			t.remove(entry)
-		}
-	}
-}
-
-// ComputeDigest summarizes the records with an epoch less than belowEpoch.
-func (t *Table) ComputeDigest(belowEpoch ids.Epoch) uint64 {
-	var digest uint64
-	for i := range t.records.count {
-		if entry := t.records.at(i); entry.epoch < belowEpoch {
-			digest += wire.HashCircuit(entry.sequence, uint64(entry.epoch))
-		}
-	}
-	return digest
-}
-
-// CollectRevoked applies checkAccess to the records in scope and to the
-// pending ones. index is that of the snapshot behind checkAccess. It returns
-// every revoked circuit, and how many are new.
-func (t *Table) CollectRevoked(scope *decision.Scope, index uint64, checkAccess AccessCheck) (revoked []*wirev1.CircuitEpoch, newCount int) {
+// Sweep has judge check the records in scope, and those that were not allowed before. It returns
+// every circuit that must close, and how many of them are new.
+func (t *Table) Sweep(scope *decision.Scope, judge Judge) (denied Denied, newCount int) {
 	if scope.IsEmpty() && t.pendingCount == 0 {
-		return nil, 0
+		return denied, 0
 	}
 	for i := range t.records.count {
 		entry := t.records.at(i)
-		egress := t.ingress
-		if hops := t.readHops(entry); len(hops) > 0 {
-			egress = hops[len(hops)-1]
-		}
-		if entry.verdict == decision.Allowed && !scope.MayContain(entry.identity, entry.host, entry.service, t.ingress, egress) {
+		egress := t.findEgress(entry)
+		if entry.verdict == decision.Allowed && !scope.MayContain(entry.client, entry.host(), entry.service, t.ingress, egress) {
 			continue
 		}
-		wasRevoked := entry.verdict == decision.Revoked
-		if t.setVerdict(entry, checkAccess(entry.access(), egress)); entry.verdict == decision.Revoked {
-			revoked = append(revoked, &wirev1.CircuitEpoch{Sequence: entry.sequence, Epoch: uint64(entry.epoch)})
-			if !wasRevoked {
-				newCount++
-			}
-		} else {
-			// The next sweep must know which snapshot last allowed the circuit.
-			entry.index = max(entry.index, index)
+		previous := entry.verdict
+		t.access = entry.buildAccess(t.ingress, egress)
+		t.setVerdict(entry, judge.Recheck(&t.access))
+		if entry.verdict.IsDenial() && !previous.IsDenial() {
+			newCount++
 		}
+		denied.add(entry)
 	}
-	return revoked, newCount
+	return denied, newCount
 }
 
 // All yields a copy of each record. The table must not change meanwhile.
@@ -170,10 +192,10 @@ func (t *Table) All() iter.Seq[Info] {
 			entry := t.records.at(i)
 			if !yield(Info{
 				ID:       ids.Circuit{Ingress: t.ingress, Incarnation: t.incarnation, Sequence: entry.sequence},
-				Epoch:    entry.epoch,
-				Identity: entry.identity,
+				Epoch:    t.epoch,
+				Identity: entry.client,
 				Service:  entry.service,
-				Host:     entry.host,
+				Host:     entry.host(),
 				Path:     slices.Concat([]ids.Router{t.ingress}, t.readHops(entry)),
 			}) {
 				return
@@ -182,11 +204,32 @@ func (t *Table) All() iter.Seq[Info] {
 	}
 }
 
+func (t *Table) setPath(entry *record, path []uint32) {
+	if entry.hopCount > inlineHopCount {
+		delete(t.longPaths, entry.sequence)
+	}
+	entry.hopCount = uint8(len(path) - 1)
+	if entry.hopCount > inlineHopCount {
+		t.longPaths[entry.sequence] = make([]ids.Router, entry.hopCount)
+	}
+	hops := t.readHops(entry)
+	for i, router := range path[1:] {
+		hops[i] = ids.Router(router)
+	}
+}
+
 func (t *Table) readHops(entry *record) []ids.Router {
 	if entry.hopCount > inlineHopCount {
 		return t.longPaths[entry.sequence]
 	}
 	return entry.hops[:entry.hopCount]
+}
+
+func (t *Table) findEgress(entry *record) ids.Router {
+	if hops := t.readHops(entry); len(hops) > 0 {
+		return hops[len(hops)-1]
+	}
+	return t.ingress
 }
 
 func (t *Table) setVerdict(entry *record, verdict decision.Verdict) {
@@ -203,5 +246,6 @@ func (t *Table) remove(entry *record) {
 	if entry.hopCount > inlineHopCount {
 		delete(t.longPaths, entry.sequence)
 	}
+	t.digest -= protocol.HashCircuit(entry.sequence)
 	t.records.remove(entry.sequence)
 }

@@ -1,71 +1,86 @@
 package circuit
 
 import (
-	"maps"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-func TestTableMatchesModel(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	table, model := NewTable(1, 9), map[uint64]Info{}
-	for step := range 200_000 {
-		sequence, epoch := random.Uint64N(3000), ids.Epoch(1+random.IntN(50))
-		// Alternating phases grow and shrink the index.
-		switch putPercent := 10 + 80*(step/20_000%2); {
-		case random.IntN(5000) == 0:
-			table.Release(&wirev1.Release{BelowEpoch: uint64(epoch)})
-			maps.DeleteFunc(model, func(_ uint64, info Info) bool { return info.Epoch < epoch })
-		case random.IntN(100) < putPercent:
-			info := Info{ID: ids.Circuit{Ingress: 1, Incarnation: 9, Sequence: sequence}, Epoch: epoch, Identity: ids.Identity(step), Path: []ids.Router{1}}
-			path := []uint32{1}
-			for range random.IntN(8) {
-				router := random.Uint32()
-				path, info.Path = append(path, router), append(info.Path, ids.Router(router))
-			}
-			if err := table.Put(&Circuit{Sequence: sequence, Epoch: epoch, Access: decision.Access{Client: decision.Party{ID: info.Identity}}, Path: path}, decision.Verdict(step%3)); err != nil {
-				t.Fatal(err)
-			}
-			if model[sequence].Epoch <= epoch {
-				model[sequence] = info
-			}
-		default:
-			table.Release(&wirev1.Release{Circuits: []*wirev1.CircuitEpoch{{Sequence: sequence, Epoch: uint64(epoch) + 10}}})
-			if model[sequence].Epoch <= epoch+10 {
-				delete(model, sequence)
-			}
-		}
-		if step%1000 == 0 {
-			compareWithModel(t, table, model, epoch)
-		}
-	}
-	table.Release(&wirev1.Release{BelowEpoch: 100})
-	if table.pendingCount != 0 || len(table.longPaths) != 0 || len(table.records.chunks) > 1 || len(table.records.slots) != minSlotCount {
-		t.Errorf("an empty table retains memory or counts: %+v", table)
-	}
+// judgeByIdentity gives identity N the verdict N modulo 4.
+type judgeByIdentity struct{}
+
+func (judgeByIdentity) Recheck(access *decision.Access) decision.Verdict {
+	return decision.Verdict(access.Client.ID % 4)
 }
 
-func compareWithModel(t *testing.T, table *Table, model map[uint64]Info, belowEpoch ids.Epoch) {
+func TestTableMatchesAModel(t *testing.T) {
+	const ingress, incarnation = 1, 7
+	random := rand.New(rand.NewPCG(1, 2))
+	table, model, epoch := NewTable(ingress, incarnation), map[uint64]Info{}, uint64(1)
+	for step := range 3000 {
+		if step%1000 == 999 {
+			epoch++
+			clear(model)
+		}
+		report := &wirev1.CircuitReport{Epoch: epoch}
+		// The table grows in the first half of an epoch, and shrinks in the second.
+		for range random.IntN(8) * (1 - step/500%2) {
+			record := &wirev1.CircuitRecord{Sequence: random.Uint64N(1000), Path: []uint32{ingress}, Access: &wirev1.Access{IdentityId: 1 + random.Uint32N(50), ServiceId: 2, HostId: random.Uint32N(2)}}
+			path := []ids.Router{ingress}
+			for hop := range random.Uint32N(protocol.MaxPathLength) {
+				record.Path = append(record.Path, 2+hop)
+				path = append(path, ids.Router(2+hop))
+			}
+			report.Circuits = append(report.Circuits, record)
+			model[record.Sequence] = Info{
+				ID: ids.Circuit{Ingress: ingress, Incarnation: incarnation, Sequence: record.Sequence}, Epoch: ids.Epoch(epoch),
+				Identity: ids.Identity(record.Access.IdentityId), Service: 2, Host: ids.Identity(record.Access.HostId), Path: path,
+			}
+		}
+		for range random.IntN(4 + 12*(step/500%2)) {
+			sequence := random.Uint64N(1000)
+			report.Ended = append(report.Ended, &wirev1.EndedCircuit{Circuit: &wirev1.CircuitRecord{Sequence: sequence}})
+			delete(model, sequence)
+		}
+		for sequence := range model {
+			report.Digest += protocol.HashCircuit(sequence)
+		}
+		if outcome, err := table.Apply(report, judgeByIdentity{}); err != nil || outcome.IsDigestWrong {
+			t.Fatalf("step=%d: outcome=%+v error=%v", step, outcome, err)
+		}
+		if step%50 == 0 {
+			compareWithModel(t, table, model)
+		}
+	}
+	late := &wirev1.CircuitReport{Epoch: epoch - 1, Circuits: []*wirev1.CircuitRecord{{Sequence: 5000, Path: []uint32{ingress}, Access: &wirev1.Access{IdentityId: 4}}}}
+	if outcome, _ := table.Apply(late, judgeByIdentity{}); !outcome.IsDigestWrong {
+		t.Error("a report of an earlier epoch was acknowledged")
+	}
+	compareWithModel(t, table, model)
+}
+
+func compareWithModel(t *testing.T, table *Table, model map[uint64]Info) {
 	t.Helper()
 	actual := map[uint64]Info{}
 	for info := range table.All() {
 		actual[info.ID.Sequence] = info
 	}
-	var expectedDigest uint64
-	for sequence, info := range model {
-		if info.Epoch < belowEpoch {
-			expectedDigest += wire.HashCircuit(sequence, uint64(info.Epoch))
-		}
-	}
-	if table.Len() != len(model) || !reflect.DeepEqual(actual, model) || table.ComputeDigest(belowEpoch) != expectedDigest {
+	if table.Len() != len(model) || !reflect.DeepEqual(actual, model) {
 		t.Fatalf("the table differs from the model: length=%d expected=%d", table.Len(), len(model))
+	}
+	denied, newCount := table.Sweep(&decision.Scope{}, judgeByIdentity{})
+	for sequence, info := range model {
+		verdict := decision.Verdict(info.Identity % 4)
+		if slices.Contains(denied.Revoked, sequence) != (verdict == decision.Revoked) || slices.Contains(denied.Detached, sequence) != (verdict == decision.Detached) || newCount != 0 {
+			t.Fatalf("sequence=%d has verdict=%d, but denied=%v new_count=%d", sequence, verdict, denied, newCount)
+		}
 	}
 }
 
@@ -82,11 +97,13 @@ func TestLiveBytesPerCircuit(t *testing.T) {
 	tables := make([]*Table, ingressCount)
 	for i := range tables {
 		tables[i] = NewTable(1, 1)
+		report := &wirev1.CircuitReport{Epoch: 1}
 		for sequence := range uint64(100 + 2*i) {
-			if err := tables[i].Put(&Circuit{Sequence: sequence, Epoch: 1, Path: []uint32{1, 2, 3, 4}}, decision.Allowed); err != nil {
-				t.Fatal(err)
-			}
+			report.Circuits = append(report.Circuits, &wirev1.CircuitRecord{Sequence: sequence, Path: []uint32{1, 2, 3, 4}, Access: &wirev1.Access{IdentityId: 4}})
 			circuitCount++
+		}
+		if _, err := tables[i].Apply(report, judgeByIdentity{}); err != nil {
+			t.Fatal(err)
 		}
 	}
 	if perCircuit := (readLiveBytes() - before) / circuitCount; perCircuit > maxBytesPerCircuit {

@@ -1,9 +1,13 @@
 package decision
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Access is the input of State.Check. A zero field is not part of the question: a session names
@@ -22,8 +26,7 @@ type Access struct {
 
 // Party is an identity at one end of an Access.
 type Party struct {
-	// KeyPrefix is the token.KeyPrefix of the key that the party proved. If it is 0, the committed
-	// key must have been set at or before Access.Index.
+	// KeyPrefix is the token.KeyPrefix of the key that the party proved.
 	KeyPrefix uint64
 	ID        ids.Identity
 	// SessionExpired is true if the party is known to have no valid session.
@@ -57,6 +60,9 @@ const (
 	EgressForbidden
 )
 
+// IsRouterDenial reports whether only the use of a router is denied, so that another router may be allowed.
+func (d Denial) IsRouterDenial() bool { return d >= IngressUnknown }
+
 // Check is the only function that answers "is this allowed?". Logins, dials, binds, host selection,
 // sweeps, takeovers, revalidations and explanations all call it. It neither locks nor allocates.
 func (s *State) Check(access *Access) Denial {
@@ -72,9 +78,9 @@ func (s *State) Check(access *Access) Denial {
 		return ClientBlocked
 	case host.Blocked || s.Blocks.Contains(access.Host.ID):
 		return HostBlocked
-	case hasClient && !holdsCommittedKey(&client, &access.Client, access.Index):
+	case hasClient && !holdsCommittedKey(&client, &access.Client):
 		return ClientUnknown
-	case hasHost && !holdsCommittedKey(&host, &access.Host, access.Index):
+	case hasHost && !holdsCommittedKey(&host, &access.Host):
 		return HostUnknown
 	case hasService && service == nil:
 		return ServiceUnknown
@@ -104,10 +110,7 @@ func (s *State) Check(access *Access) Denial {
 func (s *State) Allows(access *Access) bool { return s.Check(access) == NotDenied }
 
 // holdsCommittedKey is false for the zero Identity, which stands for an absent one.
-func holdsCommittedKey(identity *store.Identity, party *Party, allowedIndex uint64) bool {
-	if party.KeyPrefix == 0 {
-		return identity.Enrolled && identity.KeyIndex <= allowedIndex
-	}
+func holdsCommittedKey(identity *store.Identity, party *Party) bool {
 	return identity.Enrolled && identity.KeyPrefix() == party.KeyPrefix
 }
 
@@ -125,9 +128,14 @@ const (
 	Allowed Verdict = iota
 	// Deferred means that the controller is behind the index that authorized the access.
 	Deferred
+	// Detached means that the circuit must end, and that its stream may resume through other routers.
+	Detached
 	// Revoked means that the access must end.
 	Revoked
 )
+
+// IsDenial reports whether the circuit must close.
+func (v Verdict) IsDenial() bool { return v == Detached || v == Revoked }
 
 // Recheck applies Check to an access that was allowed at access.Index. A controller behind that
 // index revokes only for a pending block, which no log entry contradicts.
@@ -137,8 +145,29 @@ func (s *State) Recheck(access *Access) Verdict {
 		return Revoked
 	case s.Snapshot.Index() < access.Index:
 		return Deferred
-	case s.Allows(access):
+	}
+	switch denial := s.Check(access); {
+	case denial == NotDenied:
 		return Allowed
+	case denial.IsRouterDenial():
+		return Detached
 	}
 	return Revoked
+}
+
+// DecodeAccess converts a router's record. It returns the zero Access for nil.
+func DecodeAccess(message *wirev1.Access, ingress, egress ids.Router) Access {
+	access := Access{
+		Index:   message.GetIndex(),
+		Client:  Party{ID: ids.Identity(message.GetIdentityId()), KeyPrefix: message.GetIdentityKeyPrefix()},
+		Host:    Party{ID: ids.Identity(message.GetHostId()), KeyPrefix: message.GetHostKeyPrefix()},
+		Ingress: ingress,
+		Egress:  egress,
+		// A record that names no service, or neither a host nor a terminator, must not skip those checks.
+		Service: cmp.Or(ids.Service(message.GetServiceId()), absentService),
+	}
+	if access.Host.ID == 0 {
+		access.Terminator = cmp.Or(message.GetTerminatorId(), math.MaxUint32)
+	}
+	return access
 }

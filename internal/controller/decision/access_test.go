@@ -66,7 +66,8 @@ func applyTransaction(t *testing.T, state *State, transaction *apiv1.Transaction
 func TestCheckNamesEachCondition(t *testing.T) {
 	base := newWarehouse(t)
 	client, _ := base.Snapshot.Identity(1)
-	bound := Access{Index: 1, Client: NewParty(&client), Host: Party{ID: 2}, Ingress: 1, Egress: 2, Service: 1}
+	host, _ := base.Snapshot.Identity(2)
+	bound := Access{Index: 1, Client: NewParty(&client), Host: NewParty(&host), Ingress: 1, Egress: 2, Service: 1}
 	hosted, expired := bound, bound
 	hosted.Host = Party{}
 	hosted.Terminator = 1
@@ -222,7 +223,7 @@ func TestEveryChangeThatRefusesAnOpenClosesTheCircuit(t *testing.T) {
 			for access, index := range maps.Clone(circuits) {
 				recorded := access
 				recorded.Index = index
-				isClosed := scope.MayContain(access.Client.ID, access.Host.ID, access.Service, access.Ingress, access.Egress) && state.Recheck(&recorded) == Revoked
+				isClosed := scope.MayContain(access.Client.ID, access.Host.ID, access.Service, access.Ingress, access.Egress) && state.Recheck(&recorded) != Allowed
 				denial := state.Check(&access)
 				if isClosed != (denial != NotDenied) {
 					t.Fatalf("seed=%d index=%d: an open of %+v has denial=%d, but closed=%t", seed, state.Snapshot.Index(), recorded, denial, isClosed)

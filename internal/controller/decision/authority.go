@@ -37,6 +37,7 @@ type Authority struct {
 	limits      atomic.Pointer[versionedLimits]
 	sessions    sessionCache
 	beacons     beaconCache
+	keySet      atomic.Pointer[certifiedKeySet]
 }
 
 // versionedLimits spares each decision several lookups of the settings by name.
@@ -90,7 +91,7 @@ func (a *Authority) WaitForIndex(ctx context.Context, minIndex uint64) (*store.S
 	for {
 		changed := a.store.Changed()
 		snapshot := a.store.Current()
-		if err := checkIndex(snapshot, minIndex); err == nil || ctx.Err() != nil {
+		if err := CheckIndex(snapshot, minIndex); err == nil || ctx.Err() != nil {
 			return snapshot, err
 		}
 		select {
@@ -100,7 +101,8 @@ func (a *Authority) WaitForIndex(ctx context.Context, minIndex uint64) (*store.S
 	}
 }
 
-func checkIndex(snapshot *store.Snapshot, minIndex uint64) error {
+// CheckIndex returns STALE_REPLICA if snapshot is behind minIndex.
+func CheckIndex(snapshot *store.Snapshot, minIndex uint64) error {
 	if snapshot.Index() < minIndex {
 		return apierror.New(apierror.StaleReplica, "the controller is behind: index=%d min_index=%d",
 			snapshot.Index(), minIndex).WithIndex(snapshot.Index())

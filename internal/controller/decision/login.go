@@ -14,6 +14,9 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+// maxLoginViewSize keeps a login's reply small. A device looks up a larger view when it needs it.
+const maxLoginViewSize = 32 << 10
+
 // LoginThroughRouter issues a session for a signed login proof.
 func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
 	identity, err := state.authenticateForLogin(request.Device)
@@ -29,11 +32,16 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if !token.VerifyLogin(request.Device.PublicKey, a.clusterID, routerID, request.Beacon, request.Signature) {
 		return nil, state.NewError(apierror.Unauthenticated, "the login signature of identity %q is invalid", identity.Name)
 	}
-	reply, err := a.issueSession(state, &identity, request.Device, request.IdToken)
-	if err == nil && request.WithView {
-		reply.View = state.readView(&identity, nil)
+	reply, err := a.issueSession(state, &identity, request)
+	if err != nil {
+		return nil, err
 	}
-	return reply, err
+	if request.WithView {
+		if view := state.readView(&identity, nil); len(view.View) <= maxLoginViewSize {
+			reply.View = view
+		}
+	}
+	return reply, nil
 }
 
 // LoginWithCertificate issues a session to a device whose TLS handshake with
@@ -43,7 +51,7 @@ func (a *Authority) LoginWithCertificate(state *State, device *wirev1.Device, id
 	if err != nil {
 		return nil, err
 	}
-	return a.issueSession(state, &identity, device, idToken)
+	return a.issueSession(state, &identity, &wirev1.LoginRequest{Device: device, IdToken: idToken})
 }
 
 func (s *State) authenticateForLogin(device *wirev1.Device) (store.Identity, error) {
@@ -53,48 +61,84 @@ func (s *State) authenticateForLogin(device *wirev1.Device) (store.Identity, err
 	return s.AuthenticateDevice(device)
 }
 
-func (a *Authority) issueSession(state *State, identity *store.Identity, device *wirev1.Device, idToken string) (*wirev1.LoginReply, error) {
-	if err := state.Snapshot.CheckStaffLogin(identity, idToken, state.Status.ClusterTime); err != nil {
+func (a *Authority) issueSession(state *State, identity *store.Identity, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
+	if err := checkNonce(request.Nonce); err != nil {
 		return nil, err
 	}
-	key, err := a.selectSigningKey(state.Snapshot)
+	now := state.Status.ClusterTime
+	if err := state.Snapshot.CheckStaffLogin(identity, request.IdToken, now); err != nil {
+		return nil, state.AddIndex(err)
+	}
+	key, keySet, err := a.readKeys(state.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	now, limits := state.Status.ClusterTime, state.Limits()
+	limits := state.Limits()
+	view := state.Snapshot.View(identity.ID)
 	session := token.Session{
 		ClusterID:    a.clusterID,
 		IdentityID:   identity.ID,
 		IdentityName: identity.Name,
-		PublicKey:    device.PublicKey,
+		PublicKey:    request.Device.PublicKey,
 		Index:        state.Snapshot.Index(),
 		IssuedAt:     now,
 		ExpiresAt:    now.Add(limits.TokenLifetime()).Truncate(time.Second),
+		ServiceIDs:   make([]ids.Service, min(len(view.ServiceIDs), token.MaxListedServices)),
+		Attributes:   identity.Attributes,
+		IsStaff:      identity.Staff != nil,
+		Nonce:        request.Nonce,
+		KeySetHash:   keySet.hash,
 		KeyID:        key.ID,
+	}
+	for i := range session.ServiceIDs {
+		session.ServiceIDs[i] = ids.Service(view.ServiceIDs[i])
 	}
 	encoded, err := token.IssueSession(key, session)
 	if err != nil {
 		return nil, err
 	}
 	a.cacheSession(state, digestSession(identity, encoded), &session)
+	renewBeforeMs := state.Snapshot.Settings().GetRenewBeforeMs()
 	return &wirev1.LoginReply{
 		Token:            encoded,
 		LifetimeMs:       uint32(session.ExpiresAt.Sub(now).Milliseconds()),
 		Index:            session.Index,
 		LeaseAgeMs:       uint32(state.Status.Age.Milliseconds()),
 		LeaseLimitMs:     uint32(limits.LoginLimit().Milliseconds()),
-		RenewBeforeMs:    state.Snapshot.Settings().GetRenewBeforeMs(),
-		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(device.CertificateExpiryMs), now, state.Snapshot.Settings().GetRenewBeforeMs()),
+		RenewBeforeMs:    renewBeforeMs,
+		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(request.Device.CertificateExpiryMs), now, renewBeforeMs),
+		KeySet:           keySet.selectUnlessHeld(request.KeySetHash),
+		Confirmation:     state.newConfirmation(identity, view, session.ExpiresAt.UnixMilli()),
 	}, nil
 }
 
-// RenewDevice issues a new certificate for a device's enrolled key.
-func (a *Authority) RenewDevice(state *State, device *wirev1.Device) (*wirev1.RenewReply, error) {
+// RenewWithSession issues a new certificate for a device's enrolled key. Staff need a valid session token.
+func (a *Authority) RenewWithSession(state *State, request *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
+	identity, err := state.authenticateForLogin(request.Device)
+	if err != nil {
+		return nil, err
+	}
+	party, _ := a.describeParty(state, &identity, request.Token)
+	if err := state.Authorize(&Access{Client: party}, ""); err != nil {
+		return nil, err
+	}
+	return a.issueCertificate(state, newSubject(&identity))
+}
+
+// RenewWithCertificate is RenewWithSession for a direct caller. Staff need what a login needs.
+func (a *Authority) RenewWithCertificate(state *State, device *wirev1.Device, idToken string) (*wirev1.RenewReply, error) {
 	identity, err := state.authenticateForLogin(device)
 	if err != nil {
 		return nil, err
 	}
-	return a.issueCertificate(state, pki.Subject{Role: pki.RoleIdentity, ID: uint32(identity.ID), Name: identity.Name, PublicKey: device.PublicKey})
+	if err := state.Snapshot.CheckStaffLogin(&identity, idToken, state.Status.ClusterTime); err != nil {
+		return nil, state.AddIndex(err)
+	}
+	return a.issueCertificate(state, newSubject(&identity))
+}
+
+func newSubject(identity *store.Identity) pki.Subject {
+	return pki.Subject{Role: pki.RoleIdentity, ID: uint32(identity.ID), Name: identity.Name, PublicKey: identity.PublicKey[:]}
 }
 
 // RenewRouter issues a new certificate for a router's enrolled key.

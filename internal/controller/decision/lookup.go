@@ -35,7 +35,7 @@ func (s *State) authenticateForLookup(request *wirev1.LookupRequest) (store.Iden
 	if err := s.CheckLease(lease.LocalRead); err != nil {
 		return store.Identity{}, err
 	}
-	if err := checkIndex(s.Snapshot, request.MinIndex); err != nil {
+	if err := CheckIndex(s.Snapshot, request.MinIndex); err != nil {
 		return store.Identity{}, err
 	}
 	return s.AuthenticateDevice(request.Device)

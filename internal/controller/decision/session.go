@@ -4,11 +4,11 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/token"
 )
 
@@ -16,43 +16,69 @@ import (
 const clockSkewAllowance = 2 * time.Second
 
 func digestSession(identity *store.Identity, encoded string) sessionDigest {
-	input := binary.BigEndian.AppendUint32(make([]byte, 0, 768), uint32(identity.ID))
+	input := binary.BigEndian.AppendUint32(make([]byte, 0, 1024), uint32(identity.ID))
 	digest := sha256.Sum256(append(append(input, identity.PublicKey[:]...), encoded...))
 	return sessionDigest(digest[:])
 }
 
-// verifySession returns the expiry of a token that is bound to identity's
-// current key. A cached token stays valid only while its signing key is committed.
-func (a *Authority) verifySession(state *State, identity *store.Identity, encoded string) (time.Time, error) {
+// hashServices summarizes the part of serviceIDs that a token lists. A collision only withholds a grant.
+func hashServices[ID ~uint32](serviceIDs []ID) (hash uint64) {
+	for _, id := range serviceIDs[:min(len(serviceIDs), token.MaxListedServices)] {
+		hash += protocol.HashCircuit(uint64(id))
+	}
+	return hash
+}
+
+// verifySession checks that a token is valid and bound to identity's current key. A cached token
+// stays valid only while its signing key is committed.
+func (a *Authority) verifySession(state *State, identity *store.Identity, encoded string) (cachedSession, error) {
 	digest := digestSession(identity, encoded)
 	cached, found := a.sessions.get(identity.ID, digest)
-	if !found || token.KeyPrefix(state.Snapshot.SigningKey(cached.signer.Controller, cached.signer.Key)) != cached.signerPrefix {
-		session, err := token.VerifySession(encoded, a.clusterID, func(key token.KeyID) ed25519.PublicKey {
-			return state.Snapshot.SigningKey(key.Controller, key.Key)
-		})
-		if coded, ok := errors.AsType[*apierror.Error](err); ok {
-			return time.Time{}, coded.WithIndex(state.Snapshot.Index())
+	if !found || token.KeyPrefix(state.resolveKey(cached.signer)) != cached.signerPrefix {
+		session, err := token.VerifySession(encoded, a.clusterID, state.resolveKey)
+		if err != nil {
+			return cachedSession{}, state.AddIndex(err)
 		}
-		if err != nil || session.IdentityID != identity.ID || !identity.HasKey(session.PublicKey) {
-			return time.Time{}, state.NewError(apierror.Unauthenticated, "the session token is not bound to the key of identity %q", identity.Name)
+		if session.IdentityID != identity.ID || !identity.HasKey(session.PublicKey) {
+			return cachedSession{}, state.NewError(apierror.Unauthenticated, "the session token is not bound to the key of identity %q", identity.Name)
 		}
 		cached = a.cacheSession(state, digest, &session)
 	}
-	expiry := time.Unix(cached.expirySeconds, 0)
 	maxLifetime := min(state.Limits().SessionTTL+clockSkewAllowance, token.MaxSessionLifetime)
-	return expiry, token.CheckExpiry(expiry, state.Status.ClusterTime, maxLifetime)
+	return cached, state.AddIndex(token.CheckExpiry(time.Unix(cached.expirySeconds, 0), state.Status.ClusterTime, maxLifetime))
+}
+
+// describeParty returns the Party of a request for which only staff need a token, and the expiry of
+// their session, or 0.
+func (a *Authority) describeParty(state *State, identity *store.Identity, encoded string) (party Party, expiryMs int64) {
+	party = NewParty(identity)
+	if identity.Staff == nil {
+		return party, 0
+	}
+	session, err := a.verifySession(state, identity, encoded)
+	if party.SessionExpired = err != nil; party.SessionExpired {
+		return party, 0
+	}
+	return party, session.expiryMs()
+}
+
+func (s *State) resolveKey(key token.KeyID) ed25519.PublicKey {
+	return s.Snapshot.SigningKey(key.Controller, key.Key)
 }
 
 func (a *Authority) cacheSession(state *State, digest sessionDigest, session *token.Session) cachedSession {
 	cached := cachedSession{
 		digest:        digest,
 		expirySeconds: session.ExpiresAt.Unix(),
-		signerPrefix:  token.KeyPrefix(state.Snapshot.SigningKey(session.KeyID.Controller, session.KeyID.Key)),
+		signerPrefix:  token.KeyPrefix(state.resolveKey(session.KeyID)),
+		servicesHash:  hashServices(session.ServiceIDs),
 		signer:        session.KeyID,
 	}
 	a.sessions.put(session.IdentityID, cached, state.Status.ClusterTime.Unix())
 	return cached
 }
+
+func (s *cachedSession) expiryMs() int64 { return time.Unix(s.expirySeconds, 0).UnixMilli() }
 
 // CachedTokenCount returns the number of identities with a verified token in memory, expired ones included.
 func (a *Authority) CachedTokenCount() int { return a.sessions.countIdentities() }

@@ -19,7 +19,9 @@ type cachedSession struct {
 	// expirySeconds is 0 in an unused entry.
 	expirySeconds int64
 	signerPrefix  uint64
-	signer        token.KeyID
+	// servicesHash is hashServices of the services that the token lists.
+	servicesHash uint64
+	signer       token.KeyID
 }
 
 // sessionCache holds the two latest verified tokens of each identity, because a refresh overlaps

@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"maps"
 	"time"
@@ -61,10 +62,27 @@ func (s *State) CheckLease(operation lease.Operation) error {
 	return lease.Check(operation, s.Status, s.Limits())
 }
 
+// ServeDeadlineMs returns the cluster time at which the controller stops serving dials unless it
+// hears a leader, or 0 if that is unknown. Nothing that it issues is valid for longer.
+func (s *State) ServeDeadlineMs() int64 {
+	if !s.Status.AgeKnown {
+		return 0
+	}
+	return s.Status.ClusterTime.Add(s.Limits().ServeLimit() - s.Status.Age).UnixMilli()
+}
+
 // NewError returns an error that was decided at the snapshot's index.
 func (s *State) NewError(code apierror.Code, format string, arguments ...any) error {
 	err := apierror.New(code, format, arguments...)
 	err.Index = s.Snapshot.Index()
+	return err
+}
+
+// AddIndex returns err with the snapshot's index, if it has a code and no index.
+func (s *State) AddIndex(err error) error {
+	if coded, ok := errors.AsType[*apierror.Error](err); ok && coded.Index == 0 {
+		return coded.WithIndex(s.Snapshot.Index())
+	}
 	return err
 }
 

@@ -82,7 +82,7 @@ func (c *Catalog) newView(serviceIDs []uint32) *View {
 }
 
 func newServiceEntry(service *apiv1.Service) *wirev1.ServiceEntry {
-	return &wirev1.ServiceEntry{Name: service.Name, Attributes: service.Attributes}
+	return &wirev1.ServiceEntry{Name: service.Name, Attributes: service.Attributes, Addresses: service.Addresses, Ports: service.Ports}
 }
 
 // viewCache is safe for concurrent use. Its zero value is empty.

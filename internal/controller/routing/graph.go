@@ -14,9 +14,9 @@ import (
 const (
 	// hopCostUs exceeds jitterUs, so that jitter never adds a hop.
 	hopCostUs = 10_000
-	// jitterUs is the random cost that spreads circuits over paths of similar latency.
+	// jitterUs is the greatest of the hashed costs that spread routes over paths of similar latency.
 	jitterUs = 5_000
-	// drainingCostUs makes a draining router the last resort.
+	// drainingCostUs makes a draining or suspect router the last resort.
 	drainingCostUs = 2 * maxRoundTripUs
 	// infiniteCost can be added to itself without overflow.
 	infiniteCost = math.MaxInt64 / 4
@@ -29,8 +29,8 @@ type node struct {
 	draining bool
 	// coreIndex is -1 unless the router is a transit router.
 	coreIndex int
-	// ticketKey is derived from exchangeKey on first use.
-	ticketKey   atomic.Pointer[token.TicketKey]
+	// passKey is derived from exchangeKey on first use.
+	passKey     atomic.Pointer[token.PassKey]
 	exchangeKey []byte
 }
 
@@ -44,7 +44,7 @@ type transitRouter struct {
 
 func newTransitRouter(router *node) transitRouter {
 	transit := transitRouter{id: router.id, region: int32(router.region), cost: hopCostUs}
-	if router.draining {
+	if router.draining || router.state.reachability.Load().isSuspect {
 		transit.cost += drainingCostUs
 	}
 	return transit
@@ -65,6 +65,8 @@ type regionDistances struct {
 	count int
 	costs []int64
 }
+
+func (d *regionDistances) findCost(from, to int) int64 { return d.costs[from*d.count+to] }
 
 // graph is immutable. Only the transit core has shortest paths, so a change of
 // an edge link rebuilds nothing.
@@ -103,6 +105,10 @@ func (g *graph) readCore(from, to int) *coreEntry { return &g.core[from*len(g.tr
 // withLinks returns a copy of g with the shortest paths over links, by Floyd-Warshall.
 func (g *graph) withLinks(links map[linkKey]uint32) *graph {
 	result, count := *g, len(g.transits)
+	result.transits = make([]transitRouter, count)
+	for i, transit := range g.transits {
+		result.transits[i] = newTransitRouter(g.nodes[transit.id])
+	}
 	result.core = slices.Repeat([]coreEntry{{cost: infiniteCost, linkRoundTripUs: -1}}, count*count)
 	for i := range count {
 		result.readCore(i, i).cost = 0
@@ -110,7 +116,7 @@ func (g *graph) withLinks(links map[linkKey]uint32) *graph {
 	for key, roundTripUs := range links {
 		first, second := g.coreIndex[key.first], g.coreIndex[key.second]
 		for _, ends := range [2][2]int{{first, second}, {second, first}} {
-			cost := int64(roundTripUs) + g.transits[ends[1]].cost
+			cost := int64(roundTripUs) + result.transits[ends[1]].cost
 			*result.readCore(ends[0], ends[1]) = coreEntry{cost: cost, next: int32(ends[1]), linkRoundTripUs: int32(roundTripUs)}
 		}
 	}

@@ -1,18 +1,17 @@
-// Package routing turns routers' reports into paths and terminator choices.
+// Package routing turns routers' reports into routes, tickets and notices of change.
 //
-// Reports update a Network under its mutex. Dials read immutable structures
+// Reports update a Network under its mutex. Tickets and routes read immutable structures
 // through atomic pointers, and lock only to rebuild one that is out of date.
 package routing
 
 import (
-	"cmp"
 	"crypto/ecdh"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -20,36 +19,21 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// maxLinkCount bounds the links that one router can report.
-	maxLinkCount = 1 << 15
-	// maxUplinkCount bounds the uplinks that path selection considers. It keeps the fastest.
-	maxUplinkCount = 8
-	// maxRoundTripUs keeps sums of round trips far from overflow.
-	maxRoundTripUs = 10_000_000
-)
-
-// linkReport is one end's statement that a link is up.
-type linkReport struct {
-	roundTripUs     uint32
-	peerIncarnation ids.Incarnation
-}
-
-type uplink struct {
-	transit     ids.Router
-	roundTripUs uint32
-}
-
-// reachability is the immutable part of a router's presence that dials read.
+// reachability is the immutable part of a router's presence that routes are computed from.
 type reachability struct {
-	// alive means connected to this controller or to a neighbor that is.
-	alive       bool
+	// alive means connected to this controller, or linked to a router that vouches for it.
+	alive bool
+	// isSuspect means that the router is silent, and that a neighbor has lost its link to it.
+	isSuspect   bool
 	incarnation ids.Incarnation
 	// uplinks is empty for a transit router.
 	uplinks []uplink
-	// inlineUplinks backs a short list, which saves each dial two cache misses.
-	inlineUplinks [defaultUplinkCount]uplink
+	// retainedUplinks is the last nonempty uplinks while the router's terminators are retained.
+	retainedUplinks []uplink
 }
+
+// isLive reports whether nothing indicates that the router has failed.
+func (r *reachability) isLive() bool { return r.alive && !r.isSuspect }
 
 // routerState is guarded by Network.mutex, except for its atomic fields.
 type routerState struct {
@@ -57,31 +41,46 @@ type routerState struct {
 	reachability atomic.Pointer[reachability]
 	circuitCount atomic.Uint32
 	deviceCount  atomic.Uint32
-	// hasHosted spares the dials of other routers a search for local terminators.
-	hasHosted atomic.Bool
 
 	transit     bool
+	draining    bool
 	address     string
 	incarnation ids.Incarnation
 	// reporter is nil while the router has no control connection.
 	reporter *Reporter
 	// links is nil unless a connected router has reported. Only then does a missing link mean "down".
 	links map[ids.Router]linkReport
-	// reportedBy holds the routers whose links include this one.
+	// lastLinks is the final links of a transit router that has lost its control connection. While
+	// neighbors vouch for it, it vouches for these edge routers, so a split of the control plane hides no host.
+	lastLinks map[ids.Router]linkReport
+	// reportedBy holds the routers whose links or lastLinks include this one.
 	reportedBy  map[ids.Router]struct{}
+	lastUplinks []uplink
 	terminators map[terminatorKey]*terminator
+	failure     failure
+}
+
+// Options configures a Network.
+type Options struct {
+	Controller ids.Controller
+	ClusterID  string
+	// ExchangeKey derives the keys of passes.
+	ExchangeKey *ecdh.PrivateKey
+	ReadClock   func() clock.Instant
 }
 
 // Network is a controller's view of presence. It is safe for concurrent use.
 type Network struct {
+	options Options
 	graph   atomic.Pointer[graph]
-	version atomic.Uint64
 	// services is written under mutex.
-	services    atomic.Pointer[persistent.Vector[*serviceState]]
-	exchangeKey *ecdh.PrivateKey
-	clusterID   string
+	services atomic.Pointer[persistent.Vector[*serviceState]]
+	// addressDigest sums hashAddress over the edge routers. It is written under mutex.
+	addressDigest atomic.Uint64
+	// presenceVersion counts the changes to any router's address or liveness.
+	presenceVersion atomic.Uint64
 
-	// Lock order: graphMutex, then mutex. graphMutex serializes the builds of graph.
+	// Lock order: graphMutex or a serviceState's buildMutex, then mutex. graphMutex serializes the builds of graph.
 	graphMutex sync.Mutex
 	mutex      sync.Mutex
 	routers    map[ids.Router]*routerState
@@ -89,26 +88,38 @@ type Network struct {
 	routerVersion uint64
 	// coreLinks holds the round trip of each transit link that is up.
 	coreLinks map[linkKey]uint32
+	// coreStale means that coreLinks or a transit router's cost changed after the last build.
 	coreStale atomic.Bool
-	// coreGrew means that a transit link came up after the last build.
-	coreGrew bool
+	// watched holds the routers whose failure field has a deadline ahead.
+	watched map[*routerState]struct{}
+	// listenerLostAt holds when a service last lost a listener, for hostReturnTimeout.
+	listenerLostAt map[ids.Service]clock.Instant
+	// excluding holds the services of which policy excludes a listener. A later state may allow it.
+	excluding map[ids.Service]struct{}
+	notices   notices
 }
 
-// linkKey has the lesser ID first.
-type linkKey struct{ first, second ids.Router }
-
-func newLinkKey(a, b ids.Router) linkKey { return linkKey{min(a, b), max(a, b)} }
-
-// NewNetwork returns a Network with no routers. Its ticket keys derive from exchangeKey.
-func NewNetwork(exchangeKey *ecdh.PrivateKey, clusterID string) *Network {
-	network := &Network{exchangeKey: exchangeKey, clusterID: clusterID, routers: map[ids.Router]*routerState{}, coreLinks: map[linkKey]uint32{}}
+// NewNetwork returns a Network with no routers.
+func NewNetwork(options Options) *Network {
+	network := &Network{
+		options:        options,
+		routers:        map[ids.Router]*routerState{},
+		coreLinks:      map[linkKey]uint32{},
+		watched:        map[*routerState]struct{}{},
+		listenerLostAt: map[ids.Service]clock.Instant{},
+		excluding:      map[ids.Service]struct{}{},
+		notices:        newNotices(),
+	}
 	network.graph.Store(newGraph(nil, nil).withLinks(nil))
 	network.services.Store(&persistent.Vector[*serviceState]{})
 	return network
 }
 
-// Version changes whenever a link or a router comes up.
-func (n *Network) Version() uint64 { return n.version.Load() }
+// AddressDigest is equal at controllers that know the same addresses of edge routers.
+func (n *Network) AddressDigest() uint64 { return n.addressDigest.Load() }
+
+// PresenceVersion changes with the address or the liveness of any router.
+func (n *Network) PresenceVersion() uint64 { return n.presenceVersion.Load() }
 
 // SetRouters adopts the routers of the current snapshot, if they have changed.
 func (n *Network) SetRouters(configuration *store.Store) {
@@ -126,43 +137,52 @@ func (n *Network) SetRouters(configuration *store.Store) {
 	n.mutex.Lock()
 	for id, router := range n.routers {
 		if snapshot.Router(id) == nil {
-			n.clearTerminators(router)
-			router.reporter = nil
-			router.reachability.Store(&reachability{})
-			delete(n.routers, id)
+			n.deleteRouter(router)
 		}
 	}
+	var digest uint64
 	for _, config := range configs {
-		id := ids.Router(config.Id)
-		if n.routers[id] == nil {
-			n.routers[id] = &routerState{id: id, reportedBy: map[ids.Router]struct{}{}}
-			n.routers[id].reachability.Store(&reachability{})
-		}
-		n.routers[id].transit = config.Transit
+		digest += hashAddress(n.configureRouter(config))
 	}
+	n.addressDigest.Store(digest)
+	n.presenceVersion.Add(1)
 	n.reindexLinks()
 	layout := newGraph(configs, n.routers)
 	n.mutex.Unlock()
 	n.publishGraph(layout)
 }
 
-// reindexLinks recomputes everything that is derived from link reports.
-func (n *Network) reindexLinks() {
-	clear(n.coreLinks)
-	for _, router := range n.routers {
-		clear(router.reportedBy)
+func (n *Network) deleteRouter(router *routerState) {
+	for key := range router.terminators {
+		n.removeTerminator(router, key)
 	}
-	for _, router := range n.routers {
-		for peerID := range router.links {
-			if peer := n.routers[peerID]; peer != nil {
-				peer.reportedBy[router.id] = struct{}{}
-				n.refreshCoreLink(router, peer)
-			}
-		}
+	n.noteLoss(router)
+	router.reporter = nil
+	router.reachability.Store(&reachability{})
+	delete(n.routers, router.id)
+	delete(n.watched, router)
+}
+
+func (n *Network) configureRouter(config *apiv1.Router) *routerState {
+	id := ids.Router(config.Id)
+	router := n.routers[id]
+	if router == nil {
+		router = &routerState{id: id, reportedBy: map[ids.Router]struct{}{}, transit: config.Transit, draining: config.GetDraining()}
+		router.reachability.Store(&reachability{})
+		n.routers[id] = router
 	}
-	for _, router := range n.routers {
-		n.refreshRouter(router)
+	wasUsable := router.transit && !router.draining
+	isUsable := config.Transit && !config.GetDraining()
+	if wasUsable && !isUsable {
+		n.notices.avoidedRouters = append(n.notices.avoidedRouters, uint32(id))
 	}
+	n.notices.hasNewLinks = n.notices.hasNewLinks || isUsable && !wasUsable
+	if router.draining != config.GetDraining() {
+		n.invalidateServices(router)
+	}
+	router.transit = config.Transit
+	router.draining = config.GetDraining()
+	return router
 }
 
 // Reporter applies the reports of one control connection. A later Connect of
@@ -170,12 +190,13 @@ func (n *Network) reindexLinks() {
 type Reporter struct {
 	network *Network
 	router  *routerState
-	origin  origin
+	// readLastHeard returns when the connection last received a byte.
+	readLastHeard func() clock.Instant
 }
 
 // Connect records a router's Hello. It returns nil if SetRouters has not seen
 // the router. addressChanged reports a new address of a transit router.
-func (n *Network) Connect(id ids.Router, incarnation ids.Incarnation, address string) (reporter *Reporter, addressChanged bool) {
+func (n *Network) Connect(id ids.Router, hello *wirev1.Hello, readLastHeard func() clock.Instant) (reporter *Reporter, addressChanged bool) {
 	defer n.refreshGraph()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -183,23 +204,35 @@ func (n *Network) Connect(id ids.Router, incarnation ids.Incarnation, address st
 	if router == nil {
 		return nil, false
 	}
-	addressChanged = router.transit && router.address != address
-	router.reporter, router.address = &Reporter{network: n, router: router}, address
+	if addressChanged = router.address != hello.Address; addressChanged {
+		previous := hashAddress(router)
+		router.address = hello.Address
+		n.addressDigest.Add(hashAddress(router) - previous)
+		n.presenceVersion.Add(1)
+	}
+	router.reporter = &Reporter{network: n, router: router, readLastHeard: readLastHeard}
+	router.failure.linkLostAt = 0
+	router.failure.isSuspect = false
 	links := router.links
-	if router.incarnation != incarnation {
-		n.clearTerminators(router)
-		router.incarnation, links = incarnation, nil
+	if incarnation := ids.Incarnation(hello.Incarnation); router.incarnation != incarnation {
+		n.replaceIncarnation(router, incarnation)
+		links = nil
 	}
 	n.replaceLinks(router, links)
-	return router.reporter, addressChanged
+	return router.reporter, addressChanged && router.transit
 }
 
 // Disconnect discards the router's link reports, which nobody would correct.
 // Its terminators stay usable while a neighbor reports a link to it.
 func (r *Reporter) Disconnect() {
 	r.update(func() {
-		r.router.reporter = nil
-		r.network.replaceLinks(r.router, nil)
+		router := r.router
+		router.reporter = nil
+		router.failure.lastHeardAt = r.readLastHeard()
+		if router.transit && router.links != nil {
+			router.lastLinks = router.links
+		}
+		r.network.replaceLinks(router, nil)
 	})
 }
 
@@ -219,170 +252,7 @@ func (r *Reporter) ReportLoad(heartbeat *wirev1.Heartbeat) {
 	r.router.deviceCount.Store(heartbeat.DeviceCount)
 }
 
-// ReportLinks applies report.
-func (r *Reporter) ReportLinks(report *wirev1.LinkReport) (err error) {
-	r.update(func() {
-		network, router := r.network, r.router
-		replace, links := report.Full || router.links == nil, router.links
-		if replace {
-			links = make(map[ids.Router]linkReport, min(len(report.Links), maxLinkCount))
-		}
-		for _, link := range report.Links {
-			peerID := ids.Router(link.PeerId)
-			if len(links) >= maxLinkCount {
-				err = apierror.New(apierror.InvalidArgument, "the router reports too many links: limit=%d", maxLinkCount)
-				break
-			}
-			if link.Up && peerID != router.id {
-				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation)}
-			} else {
-				delete(links, peerID)
-			}
-			if !replace {
-				network.refreshLink(router, peerID)
-			}
-		}
-		if replace {
-			network.replaceLinks(router, links)
-		} else {
-			network.refreshRouter(router)
-		}
-	})
-	return err
-}
-
-func (n *Network) replaceLinks(router *routerState, links map[ids.Router]linkReport) {
-	previous := router.links
-	router.links = links
-	for peerID := range previous {
-		n.refreshLink(router, peerID)
-	}
-	for peerID := range links {
-		n.refreshLink(router, peerID)
-	}
-	for peerID := range router.reportedBy {
-		n.refreshLink(router, peerID)
-	}
-	n.refreshRouter(router)
-}
-
-// refreshLink propagates router's report about peerID to the peer and to the core.
-func (n *Network) refreshLink(router *routerState, peerID ids.Router) {
-	peer := n.routers[peerID]
-	if peer == nil {
-		return
-	}
-	if _, reported := router.links[peerID]; reported {
-		peer.reportedBy[router.id] = struct{}{}
-	} else {
-		delete(peer.reportedBy, router.id)
-	}
-	n.refreshRouter(peer)
-	n.refreshCoreLink(router, peer)
-}
-
-// evaluateLink reports a link as up if at least one end does, and neither
-// contradicts it by its own report or by a different incarnation.
-func evaluateLink(a, b *routerState) (roundTripUs uint32, up bool) {
-	for _, ends := range [2][2]*routerState{{a, b}, {b, a}} {
-		near, far := ends[0], ends[1]
-		if near.links == nil {
-			continue
-		}
-		report, reported := near.links[far.id]
-		if !reported || far.reporter != nil && report.peerIncarnation != far.incarnation {
-			return 0, false
-		}
-		roundTripUs, up = max(roundTripUs, report.roundTripUs), true
-	}
-	return roundTripUs, up
-}
-
-// refreshCoreLink ignores small changes of a round trip, which would otherwise rebuild the core all the time.
-func (n *Network) refreshCoreLink(a, b *routerState) {
-	if !a.transit || !b.transit {
-		return
-	}
-	key := newLinkKey(a.id, b.id)
-	previous, wasUp := n.coreLinks[key]
-	roundTripUs, up := evaluateLink(a, b)
-	switch {
-	case !up && wasUp:
-		delete(n.coreLinks, key)
-	case up && (!wasUp || max(previous, roundTripUs)-min(previous, roundTripUs) > max(jitterUs/2, previous/4)):
-		n.coreLinks[key] = roundTripUs
-	default:
-		return
-	}
-	n.coreStale.Store(true)
-	if !wasUp {
-		n.coreGrew = true
-	}
-}
-
-// refreshRouter publishes router's reachability.
-func (n *Network) refreshRouter(router *routerState) {
-	alive := router.reporter != nil || n.inferIncarnation(router)
-	next := &reachability{alive: alive, incarnation: router.incarnation}
-	if !router.transit {
-		next.uplinks = append(next.inlineUplinks[:0], n.listUplinks(router)...)
-	}
-	previous := router.reachability.Swap(next)
-	if next.alive != previous.alive {
-		for key := range router.terminators {
-			n.findService(key.service).selection.Store(nil)
-		}
-	}
-	if next.alive && !previous.alive || slices.ContainsFunc(next.uplinks, func(added uplink) bool {
-		return !slices.ContainsFunc(previous.uplinks, func(existing uplink) bool { return existing.transit == added.transit })
-	}) {
-		n.version.Add(1)
-	}
-}
-
-// inferIncarnation learns a disconnected router's incarnation from its
-// neighbors, and reports whether it has any.
-func (n *Network) inferIncarnation(router *routerState) bool {
-	reported := router.incarnation
-	for neighborID := range router.reportedBy {
-		// reportedBy lags behind links while a report is being applied.
-		if report, found := n.routers[neighborID].links[router.id]; found {
-			if reported = report.peerIncarnation; reported == router.incarnation {
-				return true
-			}
-		}
-	}
-	if reported == router.incarnation {
-		return false
-	}
-	n.clearTerminators(router)
-	router.incarnation = reported
-	return true
-}
-
-func (n *Network) listUplinks(router *routerState) []uplink {
-	var uplinks []uplink
-	addUplink := func(peerID ids.Router) {
-		if peer := n.routers[peerID]; peer != nil && peer.transit {
-			if roundTripUs, up := evaluateLink(router, peer); up {
-				uplinks = append(uplinks, uplink{peerID, roundTripUs})
-			}
-		}
-	}
-	for peerID := range router.links {
-		addUplink(peerID)
-	}
-	if router.links == nil {
-		for peerID := range router.reportedBy {
-			addUplink(peerID)
-		}
-	}
-	slices.SortFunc(uplinks, func(a, b uplink) int { return cmp.Compare(a.roundTripUs, b.roundTripUs) })
-	return uplinks[:min(len(uplinks), maxUplinkCount)]
-}
-
-// refreshGraph rebuilds the core if a transit link has changed. Reports that
-// arrive during one build share the next.
+// refreshGraph rebuilds the core if it is stale. Reports that arrive during one build share the next.
 func (n *Network) refreshGraph() {
 	if !n.coreStale.Load() {
 		return
@@ -398,11 +268,7 @@ func (n *Network) refreshGraph() {
 func (n *Network) publishGraph(layout *graph) {
 	n.mutex.Lock()
 	n.coreStale.Store(false)
-	links, grew := maps.Clone(n.coreLinks), n.coreGrew
-	n.coreGrew = false
+	links := maps.Clone(n.coreLinks)
 	n.mutex.Unlock()
 	n.graph.Store(layout.withLinks(links))
-	if grew {
-		n.version.Add(1)
-	}
 }

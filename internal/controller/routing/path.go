@@ -1,36 +1,44 @@
 package routing
 
 import (
-	"math/rand/v2"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxHintCount bounds each list of hints. Later entries are ignored.
-const maxHintCount = 64
-
-// Path lists routers, ingress first. It is a value, so that a dial allocates
-// none. The zero Path means that there is no path.
-type Path struct {
-	routers     [circuit.MaxPathLength]uint32
+// path lists routers, ingress first. The zero path means that there is none.
+type path struct {
+	routers     [protocol.MaxPathLength]uint32
 	length      int
-	RoundTripUs uint32
+	roundTripUs uint32
+	cost        int64
+	// isUnconfirmed means that the egress is suspect, or is only retained.
+	isUnconfirmed bool
 }
 
-// Routers aliases p.
-func (p *Path) Routers() []uint32 { return p.routers[:p.length] }
+// listRouters aliases p.
+func (p *path) listRouters() []uint32 { return p.routers[:p.length] }
 
-// IsEmpty reports whether p is the zero Path.
-func (p *Path) IsEmpty() bool { return p.length == 0 }
+func (p *path) egress() ids.Router { return ids.Router(p.routers[p.length-1]) }
+
+func (p *path) isEmpty() bool { return p.length == 0 }
+
+func (p *path) newRoute() *wirev1.Route {
+	return &wirev1.Route{Routers: slices.Clone(p.listRouters()), RoundTripUs: p.roundTripUs}
+}
 
 // constraints restricts the hops of a path.
 type constraints struct {
-	avoidLinks []*wirev1.Link
-	// disjointFrom holds paths with the same ends, whose inner routers and direct link are excluded.
-	disjointFrom [2][]uint32
+	avoidLinks   []*wirev1.Link
+	avoidRouters []uint32
+	// disjointFrom is a path with the same ends, whose inner routers and direct link are excluded.
+	disjointFrom []uint32
+}
+
+func (c *constraints) withDisjointPath(routers []uint32) constraints {
+	return constraints{avoidLinks: c.avoidLinks, avoidRouters: c.avoidRouters, disjointFrom: routers}
 }
 
 func (c *constraints) allowsHop(from, to uint32) bool {
@@ -39,12 +47,10 @@ func (c *constraints) allowsHop(from, to uint32) bool {
 			return false
 		}
 	}
-	for _, path := range c.disjointFrom {
-		if len(path) == 2 && path[0] == from && path[1] == to || len(path) > 2 && slices.Contains(path[1:len(path)-1], to) {
-			return false
-		}
-	}
-	return true
+	other := c.disjointFrom
+	sharesLink := len(other) == 2 && other[0] == from && other[1] == to
+	sharesRouter := len(other) > 2 && slices.Contains(other[1:len(other)-1], to)
+	return !sharesLink && !sharesRouter && !slices.Contains(c.avoidRouters, to)
 }
 
 // attachment is one way in which an end of a path reaches the core. A transit router attaches to itself.
@@ -54,41 +60,49 @@ type attachment struct {
 }
 
 type endpoint struct {
-	node *node
-	// id, region and isTransit repeat node, so that a cached endpoint need not load it.
-	id          ids.Router
-	region      int
-	isTransit   bool
+	*node
 	count       int
 	attachments [maxUplinkCount]attachment
 }
 
+func (e *endpoint) isTransit() bool { return e.coreIndex >= 0 }
+
 // pathFinder finds paths between one ingress and one egress.
 type pathFinder struct {
-	graph           *graph
-	ingress, egress endpoint
+	graph   *graph
+	ingress *endpoint
+	egress  endpoint
 }
 
-func (g *graph) attachEndpoint(end *endpoint, router *node, reachable *reachability) {
-	end.node, end.id, end.region, end.isTransit, end.count = router, router.id, router.region, router.coreIndex >= 0, 0
-	if end.isTransit {
-		end.attachments[0], end.count = attachment{coreIndex: router.coreIndex}, 1
-		return
+func (g *graph) attachEndpoint(router *node, uplinks []uplink) endpoint {
+	end := endpoint{node: router}
+	if end.isTransit() {
+		end.attachments[0] = attachment{coreIndex: router.coreIndex}
+		end.count = 1
+		return end
 	}
-	for _, link := range reachable.uplinks {
+	for _, link := range uplinks {
 		if coreIndex, found := g.coreIndex[link.transit]; found {
 			end.attachments[end.count] = attachment{coreIndex, link.roundTripUs}
 			end.count++
 		}
 	}
+	return end
+}
+
+// computeJitter is the same at every controller and for every refresh, so a route moves only for a reason.
+func (f *pathFinder) computeJitter(entry, exit attachment) int64 {
+	ends := protocol.HashCircuit(uint64(f.ingress.id)<<32 | uint64(f.egress.id))
+	transits := uint64(f.graph.transits[entry.coreIndex].id)<<32 | uint64(f.graph.transits[exit.coreIndex].id)
+	return int64(protocol.HashCircuit(ends^transits) % jitterUs)
 }
 
 func (f *pathFinder) allowsEntry(entry attachment, limits *constraints) bool {
-	return f.ingress.isTransit || limits.allowsHop(uint32(f.ingress.id), uint32(f.graph.transits[entry.coreIndex].id))
+	return f.ingress.isTransit() || limits.allowsHop(uint32(f.ingress.id), uint32(f.graph.transits[entry.coreIndex].id))
 }
 
 func (f *pathFinder) allowsExit(exit attachment, limits *constraints) bool {
-	if f.egress.isTransit {
+	if f.egress.isTransit() {
 		return true
 	}
 	transit := uint32(f.graph.transits[exit.coreIndex].id)
@@ -98,9 +112,9 @@ func (f *pathFinder) allowsExit(exit attachment, limits *constraints) bool {
 
 // findPath compares the precomputed core path of each pair of attachments. It
 // searches the core only if limits excludes all of those.
-func (f *pathFinder) findPath(limits *constraints) Path {
+func (f *pathFinder) findPath(limits *constraints) path {
 	if f.ingress.node == f.egress.node {
-		return Path{routers: [circuit.MaxPathLength]uint32{uint32(f.ingress.id)}, length: 1}
+		return path{routers: [protocol.MaxPathLength]uint32{uint32(f.ingress.id)}, length: 1}
 	}
 	var exitBuffer [maxUplinkCount]attachment
 	exits := exitBuffer[:0]
@@ -109,7 +123,7 @@ func (f *pathFinder) findPath(limits *constraints) Path {
 			exits = append(exits, exit)
 		}
 	}
-	var best Path
+	var best path
 	bestCost, excluded := int64(infiniteCost), false
 	for _, entry := range f.ingress.attachments[:f.ingress.count] {
 		if !f.allowsEntry(entry, limits) {
@@ -121,28 +135,29 @@ func (f *pathFinder) findPath(limits *constraints) Path {
 			if cost >= bestCost {
 				continue
 			}
-			if cost += rand.Int64N(jitterUs); cost >= bestCost {
+			if cost += f.computeJitter(entry, exit); cost >= bestCost {
 				continue
 			}
-			if path := f.buildPath(entry, exit, nil, limits); path.IsEmpty() {
+			if built := f.buildPath(entry, exit, nil, limits); built.isEmpty() {
 				excluded = true
 			} else {
-				best, bestCost = path, cost
+				best, bestCost = built, cost
 			}
 		}
 	}
-	if best.IsEmpty() && excluded {
+	if best.isEmpty() && excluded {
 		return f.searchCore(exits, limits)
 	}
+	best.cost = bestCost
 	return best
 }
 
 // buildPath follows successors, or the shortest path if that is nil. It
 // returns no path if limits excludes a hop or the path is too long.
-func (f *pathFinder) buildPath(entry, exit attachment, successors []int, limits *constraints) Path {
-	path := Path{RoundTripUs: entry.roundTripUs + exit.roundTripUs}
-	routers := path.routers[:0]
-	if !f.ingress.isTransit {
+func (f *pathFinder) buildPath(entry, exit attachment, successors []int, limits *constraints) path {
+	built := path{roundTripUs: entry.roundTripUs + exit.roundTripUs}
+	routers := built.routers[:0]
+	if !f.ingress.isTransit() {
 		routers = append(routers, uint32(f.ingress.id))
 	}
 	routers = append(routers, uint32(f.graph.transits[entry.coreIndex].id))
@@ -152,21 +167,21 @@ func (f *pathFinder) buildPath(entry, exit attachment, successors []int, limits 
 			next = successors[current]
 		}
 		nextID := uint32(f.graph.transits[next].id)
-		if len(routers) == circuit.MaxPathLength-1 || !limits.allowsHop(routers[len(routers)-1], nextID) {
-			return Path{}
+		if len(routers) == protocol.MaxPathLength-1 || !limits.allowsHop(routers[len(routers)-1], nextID) {
+			return path{}
 		}
-		path.RoundTripUs += uint32(f.graph.readCore(current, next).linkRoundTripUs)
+		built.roundTripUs += uint32(f.graph.readCore(current, next).linkRoundTripUs)
 		routers, current = append(routers, nextID), next
 	}
-	if !f.egress.isTransit {
+	if !f.egress.isTransit() {
 		routers = append(routers, uint32(f.egress.id))
 	}
-	path.length = len(routers)
-	return path
+	built.length = len(routers)
+	return built
 }
 
 // searchCore runs Dijkstra's algorithm backward from exits.
-func (f *pathFinder) searchCore(exits []attachment, limits *constraints) Path {
+func (f *pathFinder) searchCore(exits []attachment, limits *constraints) path {
 	transits := f.graph.transits
 	costs := slices.Repeat([]int64{infiniteCost}, len(transits))
 	successors, settled := make([]int, len(transits)), make([]bool, len(transits))
@@ -194,51 +209,13 @@ func (f *pathFinder) searchCore(exits []attachment, limits *constraints) Path {
 			}
 		}
 	}
-	var best Path
+	var best path
 	bestCost := int64(infiniteCost)
 	for _, entry := range f.ingress.attachments[:f.ingress.count] {
 		if cost := costs[entry.coreIndex] + int64(entry.roundTripUs); cost < bestCost && f.allowsEntry(entry, limits) {
 			best, bestCost = f.buildPath(entry, exitOf[entry.coreIndex], successors, limits), cost
 		}
 	}
+	best.cost = bestCost
 	return best
 }
-
-// findBackup returns a path that shares no inner router with primary, nor with avoided if possible.
-func (f *pathFinder) findBackup(primary, avoided []uint32, avoidLinks []*wirev1.Link) Path {
-	if len(primary) == 1 {
-		return Path{}
-	}
-	backup := f.findPath(&constraints{avoidLinks: avoidLinks, disjointFrom: [2][]uint32{primary, avoided}})
-	if backup.IsEmpty() && avoided != nil {
-		if backup = f.findPath(&constraints{avoidLinks: avoidLinks, disjointFrom: [2][]uint32{primary}}); slices.Equal(backup.Routers(), avoided) {
-			return Path{}
-		}
-	}
-	return backup
-}
-
-// Reroute returns new paths for a circuit on current, which must pass
-// circuit.CheckPath. With keepPath, only backup can be non-empty.
-func (n *Network) Reroute(current []uint32, keepPath bool, avoidLinks []*wirev1.Link) (primary, backup Path) {
-	finder := pathFinder{graph: n.graph.Load()}
-	ingress, egress := finder.graph.nodes[ids.Router(current[0])], finder.graph.nodes[ids.Router(current[len(current)-1])]
-	if ingress == nil || egress == nil || ingress == egress {
-		return Path{}, Path{}
-	}
-	finder.graph.attachEndpoint(&finder.ingress, ingress, ingress.state.reachability.Load())
-	finder.graph.attachEndpoint(&finder.egress, egress, egress.state.reachability.Load())
-	avoidLinks = limitHints(avoidLinks)
-	if keepPath {
-		return Path{}, finder.findBackup(current, nil, avoidLinks)
-	}
-	// The failure may be anywhere on current, so a disjoint path is the most likely to work.
-	for _, limits := range [...]constraints{{avoidLinks: avoidLinks, disjointFrom: [2][]uint32{current}}, {avoidLinks: avoidLinks}, {}} {
-		if primary = finder.findPath(&limits); !primary.IsEmpty() && !slices.Equal(primary.Routers(), current) {
-			return primary, finder.findBackup(primary.Routers(), current, avoidLinks)
-		}
-	}
-	return Path{}, Path{}
-}
-
-func limitHints[T any](hints []T) []T { return hints[:min(len(hints), maxHintCount)] }

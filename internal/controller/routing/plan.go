@@ -6,7 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -20,15 +20,9 @@ const (
 // Plan is the configuration of every router. It is immutable and depends only
 // on committed state, so all controllers at one index agree on it.
 type Plan struct {
-	index          uint64
-	routers        map[ids.Router]*routerPlan
-	controllers    []*wirev1.ControllerInfo
-	hostedServices map[hostedService]bool
-}
-
-type hostedService struct {
-	router  ids.Router
-	service ids.Service
+	index       uint64
+	routers     map[ids.Router]*routerPlan
+	controllers []*wirev1.ControllerInfo
 }
 
 type routerPlan struct {
@@ -45,14 +39,18 @@ type plannedPeer struct {
 // ComputePlanIndex returns the index of the last change that a Plan depends on.
 // A new cluster epoch counts as one, because recovery may have undone a change.
 func ComputePlanIndex(snapshot *store.Snapshot) uint64 {
-	return max(snapshot.Index()>>clusterEpochShift<<clusterEpochShift,
+	var serviceVersion uint64
+	if snapshot.Count(apiv1.Kind_KIND_TERMINATOR) > 0 {
+		serviceVersion = snapshot.Version(apiv1.Kind_KIND_SERVICE)
+	}
+	return max(snapshot.Index()>>clusterEpochShift<<clusterEpochShift, serviceVersion,
 		snapshot.Version(apiv1.Kind_KIND_ROUTER), snapshot.Version(apiv1.Kind_KIND_CONTROLLER),
 		snapshot.Version(apiv1.Kind_KIND_TERMINATOR), snapshot.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS))
 }
 
 // NewPlan links each edge router to its uplinks, and the transit routers to each other.
 func NewPlan(snapshot *store.Snapshot) *Plan {
-	plan := &Plan{index: ComputePlanIndex(snapshot), routers: map[ids.Router]*routerPlan{}, hostedServices: map[hostedService]bool{}}
+	plan := &Plan{index: ComputePlanIndex(snapshot), routers: map[ids.Router]*routerPlan{}}
 	var enrolled, transits []*apiv1.Router
 	for _, config := range slices.SortedFunc(snapshot.Routers(), func(a, b *apiv1.Router) int { return cmp.Compare(a.Id, b.Id) }) {
 		if len(config.PublicKey) == 0 {
@@ -72,12 +70,25 @@ func NewPlan(snapshot *store.Snapshot) *Plan {
 	}
 	for _, hosted := range slices.SortedFunc(snapshot.Terminators(), func(a, b *apiv1.Terminator) int { return cmp.Compare(a.Id, b.Id) }) {
 		if router := plan.routers[ids.Router(hosted.RouterId)]; router != nil {
-			router.hosted = append(router.hosted, &wirev1.HostedTerminator{ServiceId: hosted.ServiceId, Name: hosted.Name, Target: hosted.Target})
-			plan.hostedServices[hostedService{ids.Router(hosted.RouterId), ids.Service(hosted.ServiceId)}] = true
+			router.hosted = append(router.hosted, newHostedTerminator(hosted, snapshot.Service(ids.Service(hosted.ServiceId))))
 		}
 	}
 	plan.controllers = snapshot.ControllerInfos()
 	return plan
+}
+
+func newHostedTerminator(hosted *apiv1.Terminator, service *apiv1.Service) *wirev1.HostedTerminator {
+	return &wirev1.HostedTerminator{
+		Id:            hosted.Id,
+		Name:          hosted.Name,
+		Target:        hosted.Target,
+		Forward:       hosted.Forward,
+		ProxyProtocol: hosted.ProxyProtocol,
+		ServiceId:     service.Id,
+		ServiceName:   service.Name,
+		Addresses:     service.Addresses,
+		Ports:         service.Ports,
+	}
 }
 
 // selectDialedPeers returns the transit routers that config opens links to.
@@ -107,7 +118,7 @@ func selectUplinks(edge *apiv1.Router, transits []*apiv1.Router) []*apiv1.Router
 	var uplinks []*apiv1.Router
 	var scores []uint64
 	for _, transit := range transits {
-		score := wire.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id), 0) >> 1
+		score := protocol.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id)) >> 1
 		if transit.Region != edge.Region {
 			score |= 1 << 63
 		}
@@ -149,9 +160,4 @@ func (n *Network) BuildRouterConfig(plan *Plan, id ids.Router) *wirev1.RouterCon
 		config.Peers = append(config.Peers, link)
 	}
 	return config
-}
-
-// HostsService reports whether router id has a configured terminator for service.
-func (p *Plan) HostsService(id ids.Router, service ids.Service) bool {
-	return p.hostedServices[hostedService{id, service}]
 }

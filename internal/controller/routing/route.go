@@ -1,183 +1,122 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// Route is a terminator and the paths to it.
-type Route struct {
-	Egress            ids.Router
-	EgressIncarnation ids.Incarnation
-	Host              ids.Identity
-	Binding           ids.Binding
-	// TicketKey is nil if the egress has no usable exchange key.
-	TicketKey *token.TicketKey
-	Primary   Path
-	// Backup shares no inner router with Primary. It may be empty.
-	Backup Path
+// maxHintCount bounds each list of hints. Later entries are ignored.
+const maxHintCount = 64
+
+// routeFinder finds routes from one ingress, in one graph.
+type routeFinder struct {
+	graph *graph
+	// ingress has a nil node if graph lacks the router.
+	ingress endpoint
 }
 
-type routeSearch struct {
-	state         *decision.State
-	finder        pathFinder
-	avoidLinks    []*wirev1.Link
-	avoidEgresses []uint32
-	avoidBindings []uint64
-	// foundTerminator distinguishes NO_PATH from NO_TERMINATOR.
-	foundTerminator bool
-	// ingress is the state of finder.ingress.node.
-	ingress *routerState
-	route   Route
-}
-
-// origin caches an ingress's attachment to one graph.
-type origin struct {
-	graph     *graph
-	reachable *reachability
-	state     *routerState
-	// endpoint has a nil node if graph lacks the router.
-	endpoint endpoint
-}
-
-func (o *origin) refresh(layout *graph, id ids.Router) {
-	if o.graph == layout && (o.state == nil || o.state.reachability.Load() == o.reachable) {
-		return
+func (n *Network) newRouteFinder(ingress ids.Router) routeFinder {
+	finder := routeFinder{graph: n.graph.Load()}
+	if router := finder.graph.nodes[ingress]; router != nil {
+		finder.ingress = finder.graph.attachEndpoint(router, router.state.reachability.Load().uplinks)
 	}
-	*o = origin{graph: layout}
-	if router := layout.nodes[id]; router != nil {
-		o.state, o.reachable = router.state, router.state.reachability.Load()
-		layout.attachEndpoint(&o.endpoint, router, o.reachable)
+	return finder
+}
+
+// findPath returns no path to an egress that is unknown. A path to one that is only retained follows its last links.
+func (f *routeFinder) findPath(egress ids.Router, limits constraints) path {
+	router := f.graph.nodes[egress]
+	if router == nil || f.ingress.node == nil {
+		return path{}
 	}
-}
-
-// FindRoute chooses a terminator of service by precedence, nearness and load,
-// and the paths to it. It uses request only for its binding and its hints.
-func (n *Network) FindRoute(state *decision.State, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
-	return n.findRoute(state, &origin{}, ingressID, service, request)
-}
-
-// FindRoute is Network.FindRoute from r's router, with fewer cache misses. Calls must not overlap.
-func (r *Reporter) FindRoute(state *decision.State, service ids.Service, request *wirev1.DialRequest) (Route, error) {
-	return r.network.findRoute(state, &r.origin, r.router.id, service, request)
-}
-
-func (n *Network) findRoute(state *decision.State, from *origin, ingressID ids.Router, service ids.Service, request *wirev1.DialRequest) (Route, error) {
-	layout := n.graph.Load()
-	from.refresh(layout, ingressID)
-	search := routeSearch{
-		state:         state,
-		finder:        pathFinder{graph: layout, ingress: from.endpoint},
-		ingress:       from.state,
-		avoidLinks:    limitHints(request.GetAvoidLinks()),
-		avoidEgresses: limitHints(request.GetAvoidEgresses()),
-		avoidBindings: limitHints(request.GetAvoidBindings()),
+	reachable := router.state.reachability.Load()
+	uplinks := reachable.uplinks
+	if len(uplinks) == 0 {
+		uplinks = reachable.retainedUplinks
 	}
-	if terminators := n.readSelection(layout, state.Snapshot, service); terminators != nil && from.state != nil {
-		for more := true; more; more = search.dropHint() {
-			if search.trySelection(terminators, bindingKey{ids.Identity(request.GetHostId()), ids.Binding(request.GetBinding())}) {
-				search.route.TicketKey = n.readTicketKey(search.finder.egress.node)
-				return search.route, nil
-			}
+	finder := pathFinder{graph: f.graph, ingress: &f.ingress, egress: f.graph.attachEndpoint(router, uplinks)}
+	found := finder.findPath(&limits)
+	usesRetainedLinks := len(reachable.retainedUplinks) > 0 && router != f.ingress.node
+	found.isUnconfirmed = !reachable.isLive() || usesRetainedLinks
+	if router.draining {
+		found.cost += drainingCostUs
+	}
+	return found
+}
+
+func comparePaths(a, b path) int {
+	if a.isUnconfirmed == b.isUnconfirmed {
+		return cmp.Compare(a.cost, b.cost)
+	}
+	if a.isUnconfirmed {
+		return 1
+	}
+	return -1
+}
+
+// findPair returns up to two paths to the egresses of key, in any order.
+func (f *routeFinder) findPair(key routeKey, hints constraints) [2]path {
+	pair := [2]path{f.findPath(key.first, hints), f.findPath(key.second, hints)}
+	if pair[0].isEmpty() || !pair[1].isEmpty() && comparePaths(pair[1], pair[0]) < 0 {
+		pair[0], pair[1] = pair[1], pair[0]
+	}
+	if pair[1].isEmpty() {
+		if pair[0].length > 1 {
+			pair[1] = f.findPath(pair[0].egress(), hints.withDisjointPath(pair[0].listRouters()))
+		}
+		return pair
+	}
+	for kept := range pair {
+		// The other path may use no router of this one, not even its egress.
+		excluded := slices.Concat(hints.avoidRouters, pair[kept].listRouters()[1:])
+		other := f.findPath(pair[1-kept].egress(), constraints{avoidLinks: hints.avoidLinks, avoidRouters: excluded})
+		if !other.isEmpty() && !slices.Contains(pair[kept].listRouters()[1:], uint32(other.egress())) {
+			return [2]path{pair[kept], other}
 		}
 	}
-	name := state.Snapshot.Service(service).GetName()
-	if search.foundTerminator {
-		return Route{}, state.NewError(apierror.NoPath, "router %q has no path to a terminator of service %q", state.Snapshot.Router(ingressID).GetName(), name)
-	}
-	return Route{}, state.NewError(apierror.NoTerminator, "service %q has no online terminator", name)
+	return pair
 }
 
-// dropHint discards one list of hints, the most speculative first.
-func (s *routeSearch) dropHint() bool {
-	switch {
-	case len(s.avoidEgresses) > 0:
-		s.avoidEgresses = nil
-	case len(s.avoidLinks) > 0:
-		s.avoidLinks = nil
-	case len(s.avoidBindings) > 0:
-		s.avoidBindings = nil
-	default:
-		return false
+// routeKey is a comparable wirev1.RouteKey.
+type routeKey struct{ first, second ids.Router }
+
+// findEntry ignores hints that would leave no route.
+func (f *routeFinder) findEntry(key routeKey, hints constraints) *wirev1.RouteEntry {
+	pair := f.findPair(key, hints)
+	if pair[0].isEmpty() && len(hints.avoidLinks)+len(hints.avoidRouters) > 0 {
+		pair = f.findPair(key, constraints{})
 	}
-	return true
+	paths := slices.DeleteFunc(pair[:], func(found path) bool { return found.isEmpty() })
+	slices.SortStableFunc(paths, comparePaths)
+	entry := &wirev1.RouteEntry{Key: &wirev1.RouteKey{First: uint32(key.first), Second: uint32(key.second)}, Routes: make([]*wirev1.Route, len(paths))}
+	for i := range paths {
+		entry.Routes[i] = paths[i].newRoute()
+	}
+	return entry
 }
 
-func (s *routeSearch) trySelection(terminators *selection, required bindingKey) bool {
-	if required.binding != 0 {
-		bound := terminators.byBinding[required]
-		return bound != nil && s.tryGroup(bound)
+// FindRoutes returns an entry for each key of request.
+func (n *Network) FindRoutes(ingress ids.Router, request *wirev1.RouteRequest) []*wirev1.RouteEntry {
+	finder := n.newRouteFinder(ingress)
+	hints := constraints{avoidLinks: limitHints(request.AvoidLinks), avoidRouters: limitHints(request.AvoidRouters)}
+	entries := make([]*wirev1.RouteEntry, len(request.Keys))
+	for i, key := range request.Keys {
+		entries[i] = finder.findEntry(routeKey{ids.Router(key.First), ids.Router(key.Second)}, hints)
 	}
-	ingress := &s.finder.ingress
-	var local *group
-	if s.ingress.hasHosted.Load() {
-		local = terminators.byRouter[ingress.id]
-	}
-	ordered := terminators.listGroups(ingress.region)
-	for i := range ordered {
-		if local != nil && comparePriorities(local.priority, ordered[i].priority) <= 0 {
-			if s.tryGroup(local) {
-				return true
-			}
-			local = nil
-		}
-		if s.tryGroup(&ordered[i]) {
-			return true
-		}
-	}
-	return false
+	return entries
 }
 
-// tryGroup normally takes its first pick. It scans on only past terminators
-// that a hint, policy or the lack of a path excludes.
-func (s *routeSearch) tryGroup(members *group) bool {
-	start := members.pickIndex()
-	for offset := range members.candidates {
-		if s.tryCandidate(&members.candidates[(start+offset)%len(members.candidates)]) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *routeSearch) tryCandidate(member *candidate) bool {
-	reachable := member.state.reachability.Load()
-	if !reachable.alive || slices.Contains(s.avoidEgresses, uint32(member.router)) || slices.Contains(s.avoidBindings, uint64(member.binding)) {
-		return false
-	}
-	if !member.isAllowed(s.state) {
-		return false
-	}
-	s.foundTerminator = true
-	s.finder.graph.attachEndpoint(&s.finder.egress, member.node, reachable)
-	s.route = Route{Egress: member.router, EgressIncarnation: reachable.incarnation, Host: member.host, Binding: member.binding}
-	if s.route.Primary = s.finder.findPath(&constraints{avoidLinks: s.avoidLinks}); s.route.Primary.IsEmpty() {
-		return false
-	}
-	s.route.Backup = s.finder.findBackup(s.route.Primary.Routers(), nil, s.avoidLinks)
-	return true
-}
-
-// FindTicketKey returns the key that this controller shares with egress, or nil
-// if that router is unknown or has no exchange key.
-func (n *Network) FindTicketKey(egress ids.Router) *token.TicketKey {
-	router := n.graph.Load().nodes[egress]
-	if router == nil {
+// FindReturnPath returns the best route from ingress to egress, or nil if there is none.
+func (n *Network) FindReturnPath(ingress, egress ids.Router, avoidRouters []uint32) *wirev1.PathReply {
+	finder := n.newRouteFinder(ingress)
+	entry := finder.findEntry(routeKey{first: egress}, constraints{avoidRouters: limitHints(avoidRouters)})
+	if len(entry.Routes) == 0 {
 		return nil
 	}
-	return n.readTicketKey(router)
+	return &wirev1.PathReply{Route: entry.Routes[0], Incarnation: uint64(finder.ingress.node.state.reachability.Load().incarnation)}
 }
 
-func (n *Network) readTicketKey(router *node) *token.TicketKey {
-	key := router.ticketKey.Load()
-	if key == nil {
-		key, _ = token.DeriveTicketKey(n.exchangeKey, router.exchangeKey, n.clusterID)
-		router.ticketKey.Store(key)
-	}
-	return key
-}
+func limitHints[T any](hints []T) []T { return hints[:min(len(hints), maxHintCount)] }

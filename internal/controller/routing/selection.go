@@ -2,30 +2,32 @@ package routing
 
 import (
 	"cmp"
-	"maps"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const (
-	// costUnitUs makes an operator's cost of 1 equal to a millisecond of distance.
-	costUnitUs = 1000
-	// baseLoad keeps a few circuits from skewing the choice between idle routers.
-	baseLoad = 16
-)
+// costUnitUs makes an operator's cost of 1 equal to a millisecond of distance.
+const costUnitUs = 1000
 
-// precedenceRanks orders precedences. A draining router's terminators come after all of them.
+// precedenceRanks orders precedences.
 var precedenceRanks = map[apiv1.Precedence]int{
 	apiv1.Precedence_PRECEDENCE_PREFERRED: 0,
 	apiv1.Precedence_PRECEDENCE_DEFAULT:   1,
 	apiv1.Precedence_PRECEDENCE_STANDBY:   2,
 }
+
+// Each of these is added to the rank of a precedence, and outweighs everything before it.
+const (
+	drainingRank = 4 << iota
+	offlineRank
+	disabledRank
+)
 
 // terminatorSettings is what apiv1.Terminator and apiv1.HostSettings have in common.
 type terminatorSettings interface {
@@ -34,34 +36,24 @@ type terminatorSettings interface {
 	GetDisabled() bool
 }
 
-// readSettings returns false for a router-hosted terminator that is not configured.
-func readSettings(snapshot *store.Snapshot, announced *terminator) (terminatorSettings, bool) {
-	if announced.host != 0 {
-		return snapshot.HostSettings(announced.service, announced.host), true
-	}
-	hosted := snapshot.Terminator(announced.instance)
-	return hosted, hosted != nil && ids.Router(hosted.RouterId) == announced.router && ids.Service(hosted.ServiceId) == announced.service
-}
-
-type candidate struct {
-	terminator
+// egress is one router of a listener.
+type egress struct {
 	node *node
-	// state is that of node.
-	state *routerState
+	// isLive is false for an egress that is suspect, or is only retained.
+	isLive bool
 }
 
-// isAllowed reports whether state lets t serve.
-func (t *terminator) isAllowed(state *decision.State) bool {
-	access := decision.Access{Service: t.service, Egress: t.router, Host: decision.Party{ID: t.host, KeyPrefix: t.hostKeyPrefix}}
-	if t.host == 0 {
-		if access.Terminator = state.Snapshot.Terminator(t.instance).GetId(); access.Terminator == 0 {
-			return false
-		}
+func (e egress) computeRank() (rank int) {
+	if !e.isLive {
+		rank += offlineRank
 	}
-	return state.Allows(&access)
+	if e.node.draining {
+		rank += drainingRank
+	}
+	return rank
 }
 
-// priority orders terminators. The least comes first.
+// priority orders listeners. The least comes first.
 type priority struct {
 	rank int
 	cost int64
@@ -71,139 +63,213 @@ func comparePriorities(a, b priority) int {
 	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.cost, b.cost))
 }
 
-type groupKey struct {
-	priority
-	region int
+// candidate is a listener that policy allows. Its priority excludes the distance.
+type candidate struct {
+	listener *decision.Listener
+	// egresses is sorted by rank and ID, and is not empty.
+	egresses []egress
+	priority priority
 }
 
-// group holds terminators that differ only in load.
-type group struct {
-	groupKey
-	candidates []candidate
-}
+func (c *candidate) isDisabled() bool { return c.priority.rank >= disabledRank }
 
-// pickIndex samples two candidates and chooses in inverse proportion to their
-// routers' load. Load is up to a second old, so always taking the lesser one
-// would send a whole second's dials to it.
-func (g *group) pickIndex() int {
-	count := len(g.candidates)
-	if count == 1 {
-		return 0
+// listBestEgresses returns the egresses of the least rank.
+func (c *candidate) listBestEgresses() []egress {
+	count := 1
+	for count < len(c.egresses) && c.egresses[count].computeRank() == c.egresses[0].computeRank() {
+		count++
 	}
-	first := rand.IntN(count)
-	second := (first + 1 + rand.IntN(count-1)) % count
-	firstLoad := uint64(g.candidates[first].state.circuitCount.Load()) + baseLoad
-	secondLoad := uint64(g.candidates[second].state.circuitCount.Load()) + baseLoad
-	if rand.Uint64N(firstLoad+secondLoad) < secondLoad {
-		return first
-	}
-	return second
+	return c.egresses[:count]
 }
 
-type bindingKey struct {
-	host    ids.Identity
-	binding ids.Binding
+// tier holds the candidates of one priority, which includes their distance.
+type tier struct {
+	priority   priority
+	candidates []*candidate
 }
 
-// selection indexes one service's terminators on live routers. Dials almost only
-// read it, so a very hot service has no contended cache line.
+// selectionInputs identifies everything that a selection depends on.
+type selectionInputs struct {
+	presenceVersion, accessVersion uint64
+	blocks                         *decision.Blocks
+	regions                        *regionDistances
+}
+
+// selection indexes one service's candidates. It is immutable, except for its cache of tiers.
 type selection struct {
-	// regions and settingsVersion identify the inputs other than presence.
-	regions         *regionDistances
-	settingsVersion uint64
-	// orders caches listGroups for each region. inlineOrders backs a short list.
-	orders       []atomic.Pointer[groupOrder]
-	inlineOrders [3]atomic.Pointer[groupOrder]
-
-	groups map[groupKey]*group
-	// byRouter holds each router's terminators of the best priority.
-	byRouter map[ids.Router]*group
-	// byBinding includes disabled terminators, so that their streams can resume.
-	byBinding map[bindingKey]*group
+	inputs selectionInputs
+	// index is that of the snapshot that it was built from.
+	index uint64
+	// hasExcluded means that policy denied a terminator. Any later index may allow it.
+	hasExcluded bool
+	// digest is Ticket.presence_digest.
+	digest uint64
+	// candidates is sorted by binding.
+	candidates []*candidate
+	// byRouter holds the candidates of the best priority among those that each router hosts.
+	byRouter map[ids.Router]tier
+	// tiers caches listTiers for each region.
+	tiers []atomic.Pointer[[]tier]
 }
 
-// groupOrder is one allocation, unless it has more groups than inline holds.
-type groupOrder struct {
-	groups []group
-	inline [2]group
+// emptySelection is that of a service with no terminator.
+var emptySelection = &selection{}
+
+func (s *selection) isCurrent(inputs selectionInputs, index uint64) bool {
+	if s == nil || s.inputs != inputs {
+		return false
+	}
+	// A later index may have allowed a terminator, whether it is this state's or the selection's.
+	return s.index == index || s.index < index && !s.hasExcluded
 }
 
-// readSelection returns nil if the service has no announced terminator.
-func (n *Network) readSelection(layout *graph, snapshot *store.Snapshot, id ids.Service) *selection {
+func (n *Network) readSelection(layout *graph, state *decision.State, id ids.Service) *selection {
 	service := n.findService(id)
 	if service == nil {
-		return nil
+		return emptySelection
 	}
-	version := max(snapshot.Version(apiv1.Kind_KIND_TERMINATOR), snapshot.Version(apiv1.Kind_KIND_HOST_SETTINGS))
-	isCurrent := func(s *selection) bool {
-		return s != nil && s.regions == layout.regions && s.settingsVersion == version
-	}
-	if current := service.selection.Load(); isCurrent(current) {
+	index := state.Snapshot.Index()
+	inputs := selectionInputs{service.version.Load(), state.Snapshot.AccessVersion(), state.Blocks, layout.regions}
+	if current := service.selection.Load(); current.isCurrent(inputs, index) {
 		return current
 	}
+	service.buildMutex.Lock()
+	defer service.buildMutex.Unlock()
+	previous := service.selection.Load()
+	if inputs.presenceVersion = service.version.Load(); previous.isCurrent(inputs, index) {
+		return previous
+	}
+	built := buildSelection(layout, state, n.listCandidates(layout, service))
+	built.inputs = inputs
+	service.selection.Store(built)
+	if built.hasExcluded || previous != nil && previous.hasExcluded {
+		n.trackExclusion(id, previous, built)
+	}
+	return built
+}
+
+// trackExclusion announces a listener that a later state allows, because no Revocations names that.
+func (n *Network) trackExclusion(id ids.Service, previous, built *selection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	current := service.selection.Load()
-	if !isCurrent(current) {
-		current = buildSelection(layout, snapshot, service)
-		current.settingsVersion = version
-		service.selection.Store(current)
+	if built.hasExcluded && n.findService(id) != nil {
+		n.excluding[id] = struct{}{}
+	} else {
+		delete(n.excluding, id)
 	}
-	return current
-}
-
-func buildSelection(layout *graph, snapshot *store.Snapshot, service *serviceState) *selection {
-	result := &selection{
-		regions:   layout.regions,
-		groups:    map[groupKey]*group{},
-		byRouter:  map[ids.Router]*group{},
-		byBinding: map[bindingKey]*group{},
-	}
-	result.orders = slices.Grow(result.inlineOrders[:0], layout.regions.count)[:layout.regions.count]
-	for announced := range service.terminators {
-		router := layout.nodes[announced.router]
-		settings, configured := readSettings(snapshot, announced)
-		if router == nil || !configured || !router.state.reachability.Load().alive {
-			continue
-		}
-		key := groupKey{priority{precedenceRanks[settings.GetPrecedence()], int64(settings.GetCost()) * costUnitUs}, router.region}
-		if router.draining {
-			key.rank += len(precedenceRanks)
-		}
-		member := candidate{terminator: *announced, node: router, state: router.state}
-		addIfBest(result.byBinding, bindingKey{announced.host, announced.binding}, groupKey{}, member)
-		if !settings.GetDisabled() {
-			addIfBest(result.groups, key, key, member)
-			addIfBest(result.byRouter, router.id, key, member)
-		}
-	}
-	return result
-}
-
-// addIfBest keeps in groups[index] only the candidates of the best priority.
-func addIfBest[K comparable](groups map[K]*group, index K, key groupKey, member candidate) {
-	switch existing := groups[index]; {
-	case existing == nil || comparePriorities(key.priority, existing.priority) < 0:
-		groups[index] = &group{key, []candidate{member}}
-	case key.priority == existing.priority:
-		existing.candidates = append(existing.candidates, member)
+	if previous != nil && previous.digest != built.digest {
+		n.notices.services[id] = struct{}{}
 	}
 }
 
-// listGroups returns the groups in order of preference for an ingress in
-// region. Each cost includes the distance.
-func (s *selection) listGroups(region int) []group {
-	if cached := s.orders[region].Load(); cached != nil {
-		return cached.groups
+// listCandidates copies the listeners that have a live or retained egress, before any policy.
+func (n *Network) listCandidates(layout *graph, service *serviceState) []*candidate {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	candidates := make([]*candidate, 0, len(service.listeners))
+	for _, shared := range service.listeners {
+		added := &candidate{listener: &shared.Listener}
+		for id, announced := range shared.terminators {
+			reachable := announced.router.reachability.Load()
+			isPresent := reachable.alive && !announced.isOrphaned
+			if node := layout.nodes[id]; node != nil && (isPresent || announced.router.failure.retainedUntil != 0) {
+				added.egresses = append(added.egresses, egress{node, isPresent && !reachable.isSuspect})
+			}
+		}
+		candidates = append(candidates, added)
 	}
-	order := &groupOrder{}
-	ordered := order.inline[:0]
-	for member := range maps.Values(s.groups) {
-		ordered = append(ordered, *member)
-		ordered[len(ordered)-1].cost += s.regions.costs[region*s.regions.count+member.region]
+	return candidates
+}
+
+func buildSelection(layout *graph, state *decision.State, candidates []*candidate) *selection {
+	built := &selection{index: state.Snapshot.Index(), byRouter: map[ids.Router]tier{}, tiers: make([]atomic.Pointer[[]tier], layout.regions.count)}
+	for _, member := range candidates {
+		member.egresses = slices.DeleteFunc(member.egresses, func(through egress) bool {
+			access := member.listener.NewAccess(through.node.id)
+			isExcluded := !state.Allows(&access)
+			built.hasExcluded = built.hasExcluded || isExcluded
+			return isExcluded
+		})
+		if len(member.egresses) > 0 {
+			member.rankEgresses(state)
+			built.candidates = append(built.candidates, member)
+		}
 	}
-	slices.SortFunc(ordered, func(a, b group) int { return comparePriorities(a.priority, b.priority) })
-	order.groups = ordered
-	s.orders[region].Store(order)
-	return ordered
+	slices.SortFunc(built.candidates, func(a, b *candidate) int { return cmp.Compare(a.listener.Binding, b.listener.Binding) })
+	for _, member := range built.candidates {
+		built.digest += member.computeDigest(len(built.candidates) > 1)
+		for _, through := range member.listBestEgresses() {
+			switch best, found := built.byRouter[through.node.id]; {
+			case !found || comparePriorities(member.priority, best.priority) < 0:
+				built.byRouter[through.node.id] = tier{member.priority, []*candidate{member}}
+			case member.priority == best.priority:
+				built.byRouter[through.node.id] = tier{best.priority, append(best.candidates, member)}
+			}
+		}
+	}
+	return built
+}
+
+// rankEgresses sorts the egresses, and sets the priority.
+func (c *candidate) rankEgresses(state *decision.State) {
+	slices.SortFunc(c.egresses, func(a, b egress) int {
+		return cmp.Or(cmp.Compare(a.computeRank(), b.computeRank()), cmp.Compare(a.node.id, b.node.id))
+	})
+	var settings terminatorSettings = state.Snapshot.HostSettings(c.listener.Service, c.listener.Host)
+	if c.listener.Host == 0 {
+		settings = state.Snapshot.TerminatorByID(c.listener.Terminator)
+	}
+	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].computeRank(), int64(settings.GetCost()) * costUnitUs}
+	if settings.GetDisabled() {
+		c.priority.rank += disabledRank
+	}
+}
+
+// computeDigest covers the priority only if the service has other listeners. So the quick restart
+// of a lone listener's egress changes nothing.
+func (c *candidate) computeDigest(hasAlternatives bool) uint64 {
+	digest := uint64(c.listener.Binding)
+	for _, through := range c.egresses {
+		digest += protocol.HashCircuit(uint64(through.node.id))
+	}
+	if hasAlternatives {
+		digest += protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(c.priority.rank)))
+	}
+	return protocol.HashCircuit(digest)
+}
+
+// listTiers returns the candidates in order of preference for an ingress in region.
+func (s *selection) listTiers(region int) []tier {
+	if len(s.candidates) == 0 {
+		return nil
+	}
+	if cached := s.tiers[region].Load(); cached != nil {
+		return *cached
+	}
+	var tiers []tier
+	for _, member := range s.candidates {
+		distance := int64(math.MaxInt64)
+		for _, through := range member.listBestEgresses() {
+			distance = min(distance, s.inputs.regions.findCost(region, through.node.region))
+		}
+		key := priority{member.priority.rank, member.priority.cost + distance}
+		position, found := slices.BinarySearchFunc(tiers, key, func(existing tier, key priority) int { return comparePriorities(existing.priority, key) })
+		if !found {
+			tiers = slices.Insert(tiers, position, tier{priority: key})
+		}
+		tiers[position].candidates = append(tiers[position].candidates, member)
+	}
+	s.tiers[region].Store(&tiers)
+	return tiers
+}
+
+// findCandidate returns nil if no candidate has binding.
+func (s *selection) findCandidate(binding ids.Binding) *candidate {
+	position, found := slices.BinarySearchFunc(s.candidates, binding, func(member *candidate, binding ids.Binding) int {
+		return cmp.Compare(member.listener.Binding, binding)
+	})
+	if !found {
+		return nil
+	}
+	return s.candidates[position]
 }

@@ -1,41 +1,54 @@
 package routing
 
 import (
+	"crypto/ed25519"
+	"sync"
 	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	// maxTerminatorCount bounds the terminators that one router can announce.
-	maxTerminatorCount = 1 << 16
+	// maxTerminatorCount bounds the memory that one router can hold. It exceeds a router's own limit.
+	maxTerminatorCount = 1 << 20
 	maxInstanceLength  = 256
 )
 
 type terminatorKey struct {
-	service  ids.Service
-	host     ids.Identity
-	binding  ids.Binding
-	instance string
+	service ids.Service
+	host    ids.Identity
+	binding ids.Binding
 }
 
-// terminator is one announced presence. It is immutable.
+// terminator is one listener at one router. Only isOrphaned changes, under Network.mutex.
 type terminator struct {
-	terminatorKey
-	router        ids.Router
-	hostKeyPrefix uint64
+	listener *listener
+	router   *routerState
+	instance string
+	// isOrphaned means that an earlier incarnation of the router announced it.
+	isOrphaned bool
+}
+
+// listener is shared by the terminators that make the same claim.
+type listener struct {
+	decision.Listener
+	// terminators is guarded by Network.mutex, and is never empty.
+	terminators map[ids.Router]*terminator
 }
 
 type serviceState struct {
-	// terminators is guarded by Network.mutex, and is never empty.
-	terminators map[*terminator]struct{}
-	// selection is nil after a change of presence.
-	selection atomic.Pointer[selection]
+	// listeners is guarded by Network.mutex, and is never empty.
+	listeners map[decision.ListenerClaim]*listener
+	// version counts the changes of presence. It is written under Network.mutex.
+	version atomic.Uint64
+	// buildMutex serializes the builds of selection.
+	buildMutex sync.Mutex
+	selection  atomic.Pointer[selection]
 }
 
 func (n *Network) findService(id ids.Service) *serviceState {
@@ -48,45 +61,97 @@ func (n *Network) setService(id ids.Service, service *serviceState) {
 	n.services.Store(&services)
 }
 
-// ReportPresence applies report. Policy is checked at selection, not here,
+func (n *Network) invalidateService(id ids.Service) {
+	n.findService(id).version.Add(1)
+	n.notices.services[id] = struct{}{}
+}
+
+func (n *Network) invalidateServices(router *routerState) {
+	for key := range router.terminators {
+		n.invalidateService(key.service)
+	}
+}
+
+// ReportPresence applies report. Policy and proofs are checked at selection, not here,
 // because this controller may be behind the one that allowed the bind.
 func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 	r.update(func() {
 		network, router := r.network, r.router
-		if report.Full {
-			network.clearTerminators(router)
-		}
+		listed := make(map[terminatorKey]bool, len(report.Terminators))
 		for _, presence := range report.Terminators {
-			key := terminatorKey{ids.Service(presence.ServiceId), ids.Identity(presence.HostId), ids.Binding(presence.Binding), presence.Instance}
-			network.removeTerminator(router, key)
-			switch {
-			case !presence.Online:
-			case !utf8.ValidString(key.instance):
-				err = apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%.64q is not UTF-8", key.instance)
-			case len(key.instance) > maxInstanceLength || len(router.terminators) >= maxTerminatorCount:
-				err = apierror.New(apierror.InvalidArgument, "terminator ignored: instance_length=%d limit=%d terminator_count=%d limit=%d",
-					len(key.instance), maxInstanceLength, len(router.terminators), maxTerminatorCount)
-			default:
-				network.addTerminator(router, &terminator{key, router.id, token.KeyPrefix(presence.HostKey)})
+			key := terminatorKey{ids.Service(presence.ServiceId), ids.Identity(presence.HostId), ids.Binding(presence.Binding)}
+			listed[key] = true
+			if !presence.Online {
+				network.removeTerminator(router, key)
+			} else if invalid := checkPresence(presence, len(router.terminators)); invalid != nil {
+				err = invalid
+			} else {
+				network.putTerminator(router, key, presence)
+			}
+		}
+		if report.Full {
+			for key, announced := range router.terminators {
+				if !listed[key] && !announced.isOrphaned {
+					network.removeTerminator(router, key)
+				}
 			}
 		}
 	})
 	return err
 }
 
-func (n *Network) addTerminator(router *routerState, added *terminator) {
+func checkPresence(presence *wirev1.Presence, terminatorCount int) error {
+	hasOversizedKey := len(presence.HostKey) > ed25519.PublicKeySize || len(presence.HandshakeKey) > decision.MaxHandshakeKeySize || len(presence.Proof) > ed25519.SignatureSize
+	switch {
+	case len(presence.Instance) > maxInstanceLength || !utf8.ValidString(presence.Instance):
+		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%.64q must be UTF-8 of at most %d bytes", presence.Instance, maxInstanceLength)
+	case hasOversizedKey || presence.ServiceId == 0 || presence.HostId == 0 && presence.TerminatorId == 0:
+		return apierror.New(apierror.InvalidArgument, "terminator ignored: instance=%q lacks an ID or has an oversized key", presence.Instance)
+	case terminatorCount >= maxTerminatorCount:
+		return apierror.New(apierror.InvalidArgument, "terminator ignored: terminator_count=%d limit=%d", terminatorCount, maxTerminatorCount)
+	}
+	return nil
+}
+
+func newClaim(router ids.Router, key terminatorKey, presence *wirev1.Presence) decision.ListenerClaim {
+	claim := decision.ListenerClaim{Service: key.service, Binding: key.binding, Host: key.host, HandshakeKey: string(presence.HandshakeKey)}
+	if key.host == 0 {
+		claim.Router = router
+		claim.Terminator = presence.TerminatorId
+	} else {
+		claim.HostKey = string(presence.HostKey)
+		claim.Proof = string(presence.Proof)
+	}
+	return claim
+}
+
+func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
+	claim := newClaim(router.id, key, presence)
+	if existing := router.terminators[key]; existing != nil && existing.listener.ListenerClaim == claim && existing.instance == presence.Instance {
+		if existing.isOrphaned {
+			existing.isOrphaned = false
+			n.invalidateService(key.service)
+		}
+		return
+	}
+	n.removeTerminator(router, key)
+	service := n.findService(key.service)
+	if service == nil {
+		service = &serviceState{listeners: map[decision.ListenerClaim]*listener{}}
+		n.setService(key.service, service)
+	}
+	shared := service.listeners[claim]
+	if shared == nil {
+		shared = &listener{Listener: decision.Listener{ListenerClaim: claim}, terminators: map[ids.Router]*terminator{}}
+		service.listeners[claim] = shared
+	}
 	if router.terminators == nil {
 		router.terminators = map[terminatorKey]*terminator{}
-		router.hasHosted.Store(true)
 	}
-	router.terminators[added.terminatorKey] = added
-	service := n.findService(added.service)
-	if service == nil {
-		service = &serviceState{terminators: map[*terminator]struct{}{}}
-		n.setService(added.service, service)
-	}
-	service.terminators[added] = struct{}{}
-	service.selection.Store(nil)
+	added := &terminator{listener: shared, router: router, instance: presence.Instance}
+	router.terminators[key] = added
+	shared.terminators[router.id] = added
+	n.invalidateService(key.service)
 }
 
 func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
@@ -94,17 +159,18 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 	if removed == nil {
 		return
 	}
-	delete(router.terminators, key)
-	service := n.findService(key.service)
-	delete(service.terminators, removed)
-	service.selection.Store(nil)
-	if len(service.terminators) == 0 {
-		n.setService(key.service, nil)
+	n.invalidateService(key.service)
+	if !removed.isOrphaned {
+		n.listenerLostAt[key.service] = n.options.ReadClock()
 	}
-}
-
-func (n *Network) clearTerminators(router *routerState) {
-	for key := range router.terminators {
-		n.removeTerminator(router, key)
+	delete(router.terminators, key)
+	delete(removed.listener.terminators, router.id)
+	service := n.findService(key.service)
+	if len(removed.listener.terminators) == 0 {
+		delete(service.listeners, removed.listener.ListenerClaim)
+	}
+	if len(service.listeners) == 0 {
+		n.setService(key.service, nil)
+		delete(n.excluding, key.service)
 	}
 }

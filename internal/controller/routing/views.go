@@ -22,6 +22,8 @@ type RouterStatus struct {
 	Incarnation  ids.Incarnation
 	CircuitCount uint32
 	DeviceCount  uint32
+	// DuplicateAddress is where a second process with the router's key was recently refused. The gateway sets it.
+	DuplicateAddress string
 }
 
 // LinkStatus describes a link that is planned or reported. From is the end that dials a planned link.
@@ -93,27 +95,38 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 
 // ListTerminators describes the terminators of service, or of every service if it is 0, in no particular order.
 func (n *Network) ListTerminators(state *decision.State, service ids.Service) []TerminatorStatus {
-	var announced []*terminator
+	var announced []terminator
+	addListeners := func(found *serviceState) {
+		for _, shared := range found.listeners {
+			for _, member := range shared.terminators {
+				announced = append(announced, *member)
+			}
+		}
+	}
 	n.mutex.Lock()
 	if service == 0 {
-		for _, router := range n.routers {
-			announced = slices.AppendSeq(announced, maps.Values(router.terminators))
+		for found := range n.services.Load().All() {
+			addListeners(found)
 		}
 	} else if found := n.findService(service); found != nil {
-		announced = slices.Collect(maps.Keys(found.terminators))
+		addListeners(found)
 	}
 	n.mutex.Unlock()
 
-	layout := n.graph.Load()
 	statuses := make([]TerminatorStatus, len(announced))
 	for i, member := range announced {
-		router := layout.nodes[member.router]
+		claim, router := &member.listener.ListenerClaim, member.router.id
+		access := claim.NewAccess(router)
 		statuses[i] = TerminatorStatus{
-			Service: member.service, Host: member.host, Router: member.router, Instance: member.instance, Binding: member.binding,
-			Online: router != nil && router.state.reachability.Load().alive,
+			Service:     claim.Service,
+			Host:        claim.Host,
+			Router:      router,
+			Instance:    member.instance,
+			Binding:     claim.Binding,
+			Online:      member.router.reachability.Load().alive && !member.isOrphaned,
+			Allowed:     state.Allows(&access),
+			Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, router, member.instance),
 		}
-		statuses[i].Allowed = member.isAllowed(state)
-		statuses[i].Provisional = member.host != 0 && !state.Snapshot.HasTerminatorRecord(member.service, member.host, member.router, member.instance)
 	}
 	return statuses
 }

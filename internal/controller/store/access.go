@@ -31,6 +31,9 @@ func (s *Snapshot) allows(action apiv1.Action, identityID, targetID uint32) bool
 	return isActive && target.ID != 0 && s.rules.Allows(action, identity, target)
 }
 
+// TerminatorByID looks up a router-hosted terminator by ID.
+func (s *Snapshot) TerminatorByID(id uint32) *apiv1.Terminator { return s.terminators.rows.Get(id) }
+
 // HostsTerminator reports whether the terminator with the given ID is configured for router and service.
 func (s *Snapshot) HostsTerminator(router ids.Router, service ids.Service, id uint32) bool {
 	terminator := s.terminators.rows.Get(id)

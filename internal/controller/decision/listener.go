@@ -1,0 +1,146 @@
+package decision
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// MaxHandshakeKeySize bounds a listener's public key, which a controller does not parse.
+	MaxHandshakeKeySize = 128
+	// statementReuseDivisor reuses a statement until a new one would add this fraction to its life.
+	statementReuseDivisor = 20
+)
+
+// ListenerClaim is what a router says about a listener, before any check. It is comparable.
+type ListenerClaim struct {
+	Service ids.Service
+	Binding ids.Binding
+	// Host, HostKey and Proof are zero if Router hosts the configured Terminator, and those two otherwise.
+	Host         ids.Identity
+	Router       ids.Router
+	Terminator   uint32
+	HostKey      string
+	HandshakeKey string
+	Proof        string
+}
+
+// NewAccess returns the question of whether the listener may serve through egress.
+func (c *ListenerClaim) NewAccess(egress ids.Router) Access {
+	return Access{Service: c.Service, Egress: egress, Terminator: c.Terminator, Host: Party{ID: c.Host, KeyPrefix: token.KeyPrefix([]byte(c.HostKey))}}
+}
+
+// Listener is a claim and the results of its public-key work. It is safe for concurrent use.
+type Listener struct {
+	ListenerClaim
+	// isForged and isProven are both false until the proof has been checked.
+	isForged, isProven atomic.Bool
+	statement          atomic.Pointer[Statement]
+}
+
+// Statement is an encoded, signed wirev1.ListenerStatement.
+type Statement struct {
+	Encoded  []byte
+	ExpiryMs int64
+	// service and signer are the inputs that a later snapshot may change.
+	service *apiv1.Service
+	signer  token.KeyID
+}
+
+// SignListener returns the statement for a listener that Check has allowed in state. The error is
+// INVALID_ARGUMENT if the host did not make the claim.
+func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, error) {
+	service := state.Snapshot.Service(listener.Service)
+	if !a.verifyListener(state, listener, service.GetName()) {
+		return nil, state.NewError(apierror.InvalidArgument, "binding=%x of service %q does not match its keys or its proof", uint64(listener.Binding), service.GetName())
+	}
+	key, err := a.selectSigningKey(state.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	deadlineMs := state.ServeDeadlineMs()
+	if cached := listener.statement.Load(); cached != nil && cached.service == service && cached.signer == key.ID {
+		gainMs := deadlineMs - cached.ExpiryMs
+		if gainMs >= 0 && gainMs <= max(0, deadlineMs-state.Status.ClusterTime.UnixMilli())/statementReuseDivisor {
+			return cached, nil
+		}
+	}
+	signed := token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
+		ServiceId:        service.Id,
+		ServiceName:      service.Name,
+		HostId:           uint32(listener.Host),
+		RouterId:         uint32(listener.Router),
+		Binding:          uint64(listener.Binding),
+		HandshakeKey:     []byte(listener.HandshakeKey),
+		ExpiryMs:         deadlineMs,
+		Index:            state.Snapshot.Index(),
+		DestinationsHash: token.HashDestinations(service.Addresses, service.Ports),
+	})
+	statement := &Statement{Encoded: token.Encode(signed), ExpiryMs: deadlineMs, service: service, signer: key.ID}
+	listener.statement.Store(statement)
+	return statement, nil
+}
+
+func (a *Authority) verifyListener(state *State, listener *Listener, serviceName string) bool {
+	ownerKey := []byte(listener.HostKey)
+	if listener.Host == 0 {
+		ownerKey = state.Snapshot.Router(listener.Router).GetPublicKey()
+	} else if host, _ := state.Snapshot.Identity(listener.Host); !bytes.Equal(host.PublicKey[:], ownerKey) {
+		return false
+	}
+	if listener.isProven.Load() || listener.isForged.Load() {
+		return listener.isProven.Load()
+	}
+	handshakeKey := []byte(listener.HandshakeKey)
+	hasOwnBinding := len(handshakeKey) <= MaxHandshakeKeySize && protocol.DeriveBinding(ownerKey, handshakeKey) == listener.Binding
+	// A router's own listener needs no proof, because its control connection authenticates it.
+	isProven := hasOwnBinding &&
+		(listener.Host == 0 || token.VerifyListener(ownerKey, a.clusterID, serviceName, listener.Binding, handshakeKey, []byte(listener.Proof)))
+	listener.isProven.Store(isProven)
+	listener.isForged.Store(!isProven)
+	return isProven
+}
+
+// AuthorizeBind decides a bind through egress. It needs no lease, and a session only for staff.
+func (a *Authority) AuthorizeBind(state *State, egress ids.Router, request *wirev1.BindRequest) (*wirev1.BindReply, error) {
+	if err := state.CheckLease(lease.Bind); err != nil {
+		return nil, err
+	}
+	identity, err := state.AuthenticateDevice(request.Device)
+	if err != nil {
+		return nil, err
+	}
+	host, sessionExpiryMs := a.describeParty(state, &identity, request.Token)
+	access := Access{Host: host, Egress: egress, Service: state.findService(request.Service)}
+	if err := state.Authorize(&access, request.Service); err != nil {
+		return nil, err
+	}
+	statement, err := a.SignListener(state, &Listener{ListenerClaim: ListenerClaim{
+		Service:      access.Service,
+		Binding:      ids.Binding(request.Binding),
+		Host:         identity.ID,
+		HostKey:      string(request.Device.PublicKey),
+		HandshakeKey: string(request.HandshakeKey),
+		Proof:        string(request.Proof),
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return &wirev1.BindReply{
+		ServiceId:       uint32(access.Service),
+		Index:           state.Snapshot.Index(),
+		Statement:       statement.Encoded,
+		Addresses:       statement.service.Addresses,
+		Ports:           statement.service.Ports,
+		RequiresSession: identity.Staff != nil,
+		SessionExpiryMs: sessionExpiryMs,
+	}, nil
+}
