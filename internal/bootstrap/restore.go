@@ -1,8 +1,12 @@
 package bootstrap
 
 import (
+	"fmt"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
@@ -11,7 +15,11 @@ import (
 
 // VerifyBackup reads a whole backup and checks that it restores.
 func VerifyBackup(backup io.Reader) (consensus.BackupInfo, error) {
-	return consensus.VerifyBackup(backup, store.New())
+	_, snapshot, err := block.ReadBackupSections(backup)
+	if err != nil {
+		return consensus.BackupInfo{}, err
+	}
+	return consensus.VerifyBackup(snapshot, store.New())
 }
 
 // Restore fills the empty data directory of a stopped controller from backup, and
@@ -21,7 +29,18 @@ func Restore(config nodeconfig.Controller, backup io.Reader, lastEpoch uint64) (
 	if err != nil {
 		return consensus.BackupInfo{}, err
 	}
-	return consensus.Restore(consensus.RestoreOptions{
-		DataDirectory: config.DataDirectory, Credentials: credentials, StateMachine: store.New(), Backup: backup, LastEpoch: lastEpoch,
+	blocks, snapshot, err := block.ReadBackupSections(backup)
+	if err != nil {
+		return consensus.BackupInfo{}, err
+	}
+	info, err := consensus.Restore(consensus.RestoreOptions{
+		DataDirectory: config.DataDirectory, Credentials: credentials, StateMachine: store.New(), Backup: snapshot, LastEpoch: lastEpoch,
 	})
+	if err != nil {
+		return info, err
+	}
+	if err := block.Restore(vfs.Default, config.DataDirectory, blocks); err != nil {
+		return info, fmt.Errorf("restore the pending blocks: %w; empty %s and repeat the restore", err, config.DataDirectory)
+	}
+	return info, nil
 }

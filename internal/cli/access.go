@@ -51,11 +51,15 @@ func (a *application) newBlockCommand() *cobra.Command {
 				return err
 			}
 			return a.writeResult(output.Object{response}, func(text *output.Text) {
+				names := strings.Join(response.Identities, ", ")
 				if response.Committed {
-					text.WriteLine("Blocked %s. The block is committed at index %d.", arguments[0], response.Index)
+					text.WriteLine("Blocked %s. The block is committed at index %d.", names, response.Index)
+					if !response.RegionDurable {
+						text.WriteLine(regionWarning)
+					}
 					return
 				}
-				text.WriteLine("Blocked %s at %s.", arguments[0], strings.Join(response.Controllers, ", "))
+				text.WriteLine("Blocked %s at %s.", names, strings.Join(response.Controllers, ", "))
 				text.WriteLine("The block is not yet committed. It survives restarts, and is committed when quorum returns.")
 				for _, name := range response.Unsaved {
 					text.WriteLine("Warning: %s enforces the block but could not store it on disk.", name)
@@ -73,7 +77,12 @@ func (a *application) newUnblockCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.writeSummary(output.Object{response}, "Unblocked %s at index %d.", arguments[0], response.Index)
+			return a.writeResult(output.Object{response}, func(text *output.Text) {
+				text.WriteLine("Unblocked %s at index %d.", arguments[0], response.Index)
+				if !response.RegionDurable {
+					text.WriteLine(regionWarning)
+				}
+			})
 		}),
 	}
 }

@@ -12,6 +12,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+const regionWarning = "Warning: no controller in a second region has confirmed this write."
+
 // writeReport is the output of every command that commits transactions.
 type writeReport struct {
 	Index          uint64 `json:"index"`
@@ -42,7 +44,7 @@ func (a *application) printWriteReport(report writeReport) error {
 		}
 		text.WriteLine("Committed at index %d: %s.", report.Index, counts)
 		if !report.RegionDurable {
-			text.WriteLine("Warning: no controller in a second region has confirmed this write.")
+			text.WriteLine(regionWarning)
 		}
 	})
 }

@@ -17,7 +17,7 @@ const memberSyntax = "NAME,REGION,HOST:PORT"
 
 func (a *application) newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Create, inspect and change the set of controllers",
-		a.newInitCommand(), a.newStatusCommand(), a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
+		a.newInitCommand(), a.addLocalSocketFlag(a.newStatusCommand()), a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
 		a.newRecoverCommand(), a.newRotateSigningKeyCommand(), a.newRotateCACommand(), a.newRetireCACommand())
 }
 

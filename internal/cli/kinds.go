@@ -27,9 +27,9 @@ type kind struct {
 }
 
 var kinds = []kind{
-	newStoredKind("identity", "identities", apiv1.Kind_KIND_IDENTITY, "NAME ATTRIBUTES ENROLLED ADMIN BLOCKED", (*apiv1.Object).GetIdentity,
+	newStoredKind("identity", "identities", apiv1.Kind_KIND_IDENTITY, "NAME ATTRIBUTES ENROLLED ADMIN BLOCKED ROLE", (*apiv1.Object).GetIdentity,
 		func(identity *apiv1.Identity) []any {
-			return []any{identity.Name, identity.Attributes, len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked()}
+			return []any{identity.Name, identity.Attributes, len(identity.PublicKey) > 0, identity.GetAdmin(), identity.GetBlocked(), formatRole(identity)}
 		}),
 	newStoredKind("service", "services", apiv1.Kind_KIND_SERVICE, "NAME ATTRIBUTES ADDRESSES PORTS", (*apiv1.Object).GetService,
 		func(service *apiv1.Service) []any {
@@ -54,6 +54,10 @@ var kinds = []kind{
 				maxUses = strconv.FormatUint(uint64(key.MaxUses), 10)
 			}
 			return []any{key.Name, key.Attributes, key.UseCount, maxUses, formatTime(key.ExpiryMs)}
+		}),
+	newStoredKind("enrollment-token", "enrollment-tokens", apiv1.Kind_KIND_ENROLLMENT_TOKEN, "NAME KIND TARGET USED CREATOR_ID EXPIRES", (*apiv1.Object).GetEnrollmentToken,
+		func(token *apiv1.EnrollmentToken) []any {
+			return []any{token.Name, output.FormatEnum(token.TargetKind), token.Target, len(token.RedeemedKey) > 0, token.Creator.GetId(), formatTime(token.ExpiryMs)}
 		}),
 	newStoredKind("oidc-provider", "oidc-providers", apiv1.Kind_KIND_OIDC_PROVIDER, "NAME ISSUER AUDIENCE", (*apiv1.Object).GetOidcProvider,
 		func(provider *apiv1.OidcProvider) []any {
@@ -130,6 +134,14 @@ func listCircuits(ctx context.Context, api *client.Client, request *apiv1.ListRu
 	return newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
 		return []any{circuit.Id, circuit.Service, circuit.Identity, circuit.Owner, circuit.Epoch, formatPath(circuit.Path)}
 	}).withTruncated(response.GetTruncated()), err
+}
+
+// formatRole returns "" for an identity with no role.
+func formatRole(identity *apiv1.Identity) string {
+	if role := max(identity.GetRole(), identity.MappedRole); role != apiv1.Role_ROLE_UNSPECIFIED {
+		return output.FormatEnum(role)
+	}
+	return ""
 }
 
 func formatPath(routers []string) string { return strings.Join(routers, " > ") }

@@ -36,9 +36,11 @@ var exitCodes = map[apierror.Code]int{
 type application struct {
 	identityFile string
 	controller   string
-	format       output.Format
-	logLevel     slog.Level
-	logLevelFlag *pflag.Flag
+	// localDataDirectory selects a controller's local socket in place of identityFile.
+	localDataDirectory string
+	format             output.Format
+	logLevel           slog.Level
+	logLevelFlag       *pflag.Flag
 
 	// arguments is the whole command line.
 	arguments      []string
@@ -91,12 +93,12 @@ func (a *application) newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Use the network:",
 		a.newEnrollCommand(), a.newLoginCommand(), a.newServicesCommand(), a.newProxyCommand(), a.newHostCommand(), a.newPingCommand())
 	addCommandGroup(root, "Configure the network:",
-		a.newApplyCommand(), a.newDiffCommand(), a.newValidateCommand(), a.newExportCommand(), a.newImportCommand(),
-		a.newGetCommand(), a.newDeleteCommand(), a.newResolveCommand(), a.newEnrollmentCommand(),
-		a.newExplainCommand(), a.newBlockCommand(), a.newUnblockCommand())
+		a.newApplyCommand(), a.newDiffCommand(), a.newValidateCommand(), a.addLocalSocketFlag(a.newExportCommand()), a.newImportCommand(),
+		a.addLocalSocketFlag(a.newGetCommand()), a.newDeleteCommand(), a.newResolveCommand(), a.newEnrollmentCommand(),
+		a.addLocalSocketFlag(a.newExplainCommand()), a.newBlockCommand(), a.newUnblockCommand())
 	addCommandGroup(root, "Operate the network:",
 		a.newDevCommand(), a.newControllerCommand(), a.newRouterCommand(), a.newClusterCommand(),
-		a.newBackupCommand(), a.newRestoreCommand(), a.newAuditCommand(), a.newConsoleCommand())
+		a.addLocalSocketFlag(a.newBackupCommand()), a.newRestoreCommand(), a.addLocalSocketFlag(a.newAuditCommand()), a.newConsoleCommand())
 	root.AddCommand(a.newVersionCommand())
 	a.trackParsing(root)
 	return root
@@ -167,6 +169,9 @@ type clientRunFunc func(ctx context.Context, api *client.Client, arguments []str
 // withClient adapts run to cobra's RunE.
 func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
+		if a.localDataDirectory != "" {
+			return a.runLocally(command, arguments, run)
+		}
 		if err := a.requireIdentity(); err != nil {
 			return err
 		}

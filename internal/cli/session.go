@@ -56,6 +56,9 @@ func (a *application) renewCertificate(ctx context.Context, api *client.Client) 
 // refreshControllers saves the current members to the identity file, so that it
 // still reaches the cluster after the original members have been replaced.
 func (a *application) refreshControllers(ctx context.Context, api *client.Client) {
+	if api.Credentials() == nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	if err := api.RefreshControllers(ctx); err != nil {

@@ -23,6 +23,8 @@ type Options struct {
 	// Controller is the only HOST:PORT to use, if set.
 	Controller string
 	Network    wire.Network
+	// ReadIDToken returns the ID token that a staff identity sends with each request, or "".
+	ReadIDToken func() string
 }
 
 // Client is safe for concurrent use. Its methods do not modify their requests.
@@ -77,7 +79,7 @@ func newClient(addresses []string, config *tls.Config, options Options) (*Client
 	}
 	lifetime, disconnect := context.WithCancel(context.Background())
 	c := &Client{state: &state{}, pool: &pool{}, disconnect: disconnect}
-	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options.Network, address, config) }
+	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options, address, config) }
 	for _, address := range addresses {
 		c.pool.endpoints = append(c.pool.endpoints, c.addEndpoint(address))
 	}

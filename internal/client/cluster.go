@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -81,23 +82,36 @@ func (c *Client) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 	return response, err
 }
 
-// Backup writes the state of the most up-to-date reachable controller to output.
+// Backup writes the state of the most up-to-date reachable controller to output,
+// after the pending blocks of all the others.
 func (c *Client) Backup(ctx context.Context, output io.Writer) error {
 	type candidate struct {
 		endpoint *endpoint
-		index    uint64
+		status   *apiv1.ClusterStatus
 	}
 	candidates, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*candidate, error) {
 		status, err := e.cluster.GetStatus(ctx, &apiv1.GetStatusRequest{})
-		return &candidate{e, status.GetIndex()}, err
+		return &candidate{e, status}, err
 	})
 	if err != nil {
 		return err
 	}
-	source := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.index, b.index) })
+	source := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.status.Index, b.status.Index) })
+	for _, other := range candidates {
+		if other == source || len(other.status.PendingBlocks) == 0 {
+			continue
+		}
+		if err := receiveBackup(ctx, other.endpoint, &apiv1.BackupRequest{BlocksOnly: true}, output); err != nil {
+			return fmt.Errorf("read the pending blocks of controller %s (to omit them, select another with --controller): %w", other.status.Controller, err)
+		}
+	}
+	return receiveBackup(ctx, source.endpoint, &apiv1.BackupRequest{MinIndex: c.Index()}, output)
+}
+
+func receiveBackup(ctx context.Context, e *endpoint, request *apiv1.BackupRequest, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := source.endpoint.cluster.Backup(ctx, &apiv1.BackupRequest{MinIndex: c.Index()})
+	stream, err := e.cluster.Backup(ctx, request)
 	if err != nil {
 		return describeCallError(err)
 	}

@@ -109,6 +109,8 @@ func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockRespon
 	merged := &apiv1.BlockResponse{}
 	for _, response := range responses {
 		merged.Committed = merged.Committed || response.Committed
+		merged.RegionDurable = merged.RegionDurable || response.RegionDurable
+		merged.Identities = mergeNames(merged.Identities, response.Identities)
 		merged.Index = max(merged.Index, response.Index)
 		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
 		merged.Unsaved = mergeNames(merged.Unsaved, response.Unsaved)

@@ -46,7 +46,7 @@ type endpoint struct {
 }
 
 // newEndpoint connects on first use, and disconnects when lifetime ends.
-func newEndpoint(lifetime context.Context, network wire.Network, address string, config *tls.Config) *endpoint {
+func newEndpoint(lifetime context.Context, options Options, address string, config *tls.Config) *endpoint {
 	e := &endpoint{address: address, lifetime: lifetime}
 	e.transport = &http.Transport{
 		Protocols:          new(http.Protocols),
@@ -55,7 +55,7 @@ func newEndpoint(lifetime context.Context, network wire.Network, address string,
 		IdleConnTimeout:    time.Minute,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
 		DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
-			conn, err := wire.DialTLS(lifetime, observedNetwork{network, e}, address, config)
+			conn, err := wire.DialTLS(lifetime, observedNetwork{options.Network, e}, address, config)
 			if err != nil {
 				return nil, dialError{err}
 			}
@@ -63,7 +63,7 @@ func newEndpoint(lifetime context.Context, network wire.Network, address string,
 		},
 	}
 	e.transport.Protocols.SetHTTP2(true)
-	httpClient, baseURL := &http.Client{Transport: e.transport}, "https://"+address
+	httpClient, baseURL := &http.Client{Transport: bearerTransport{e.transport, options.ReadIDToken}}, "https://"+address
 	e.config = apiv1connect.NewConfigServiceClient(httpClient, baseURL)
 	e.runtime = apiv1connect.NewRuntimeServiceClient(httpClient, baseURL)
 	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)

@@ -1,8 +1,10 @@
 package controller_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -131,13 +133,17 @@ func TestHandlersFollowTheLease(t *testing.T) {
 		"directory": func(ctx context.Context) error { return discard(device.RefreshDirectory(ctx)) },
 		"status":    func(ctx context.Context) error { return discard(c.admin.GetStatus(ctx)) },
 		"explain":   func(ctx context.Context) error { return discard(c.admin.Explain(ctx, "scanner", "wms")) },
+		"backup":    func(ctx context.Context) error { return c.admin.Backup(ctx, io.Discard) },
+		"circuits": func(ctx context.Context) error {
+			return discard(c.admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{}))
+		},
 	}
 	for _, stage := range []struct {
 		age     time.Duration
 		expired []string
 	}{
 		{5 * time.Second, []string{"login", "renewal"}},
-		{10 * time.Second, []string{"login", "renewal", "lookup", "list", "terminators"}},
+		{10 * time.Second, []string{"login", "renewal", "lookup", "list", "terminators", "directory", "explain", "backup", "circuits"}},
 	} {
 		waitUntil(t, "the lease is old enough", func() bool { return c.controllers[2].Lease().Age >= stage.age })
 		for name, operation := range operations {
@@ -148,7 +154,20 @@ func TestHandlersFollowTheLease(t *testing.T) {
 			requireCode(t, fmt.Sprintf("%s at age %s", name, stage.age), operation(ctx), expected)
 		}
 	}
+	requireCode(t, "audit", c.admin.WatchAudit(ctx, nil), apierror.LeaseExpired)
 	must(c.admin.Block(ctx, "scanner"))
+
+	local := must(client.OpenLocal(c.loadConfig(2).DataDirectory))
+	defer local.Close()
+	var backup bytes.Buffer
+	requireCode(t, "local backup", local.Backup(ctx, &backup), 0)
+	must(bootstrap.VerifyBackup(&backup))
+	must(local.Explain(ctx, "scanner", "wms"))
+	must(local.ListCircuits(ctx, &apiv1.ListRuntimeRequest{}))
+	must(local.List(ctx, &apiv1.ListRequest{Kinds: serviceKind}))
+	if _, err := local.Block(ctx, "admin"); err == nil {
+		t.Error("the local socket accepted a write, which has no actor there")
+	}
 }
 
 func discard[Value any](_ Value, err error) error { return err }

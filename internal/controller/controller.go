@@ -106,6 +106,7 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	c.workers.Go(c.runMaintenance)
+	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
 	options.Logger.Info("controller started", "address", c.Address(), "log_index", c.store.Current().Index())
 	return c, nil
 }
@@ -156,23 +157,26 @@ func (c *Controller) startAudit() error {
 }
 
 func (c *Controller) startServices() error {
+	blocks, err := block.Load(block.Options{
+		Credentials: c.options.Credentials, FS: c.options.FS, DataDirectory: c.options.Config.DataDirectory, Store: c.store,
+		ReadStatus: c.node.Lease().Status, Share: c.shareBlocks, Logger: c.options.Logger,
+		Commit: func(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+			return c.api.Commit(ctx, transaction)
+		},
+	})
+	if err != nil {
+		return err
+	}
 	routers := gateway.New(gateway.Options{
-		Credentials: c.options.Credentials, Store: c.store, Lease: c.node.Lease(), Witness: witness{c.node},
+		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: witness{c.node},
 		Audit: c.recordGatewayEvent, Logger: c.options.Logger,
 	})
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
 	c.api = &api.Server{ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers, Audit: c.audit, History: &console.History{}}
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
-	var err error
-	c.api.Blocks, err = block.Load(block.Options{
-		ID: ids.Controller(c.options.Credentials.ID), Name: c.options.Credentials.Name, FS: c.options.FS, DataDirectory: c.options.Config.DataDirectory,
-		Store: c.store, ReadStatus: c.node.Lease().Status, Enforce: routers.SetBlocks, Commit: c.api.Commit, Share: c.shareBlocks, Logger: c.options.Logger,
-	})
-	if err != nil {
-		return err
-	}
-	c.workers.Go(func() { c.api.Blocks.Run(c.lifetime) })
+	c.api.Blocks = blocks
+	blocks.SetEnforcer(routers.SetBlocks)
 	registry := metrics.New(metrics.Sources{Store: c.store, Gateway: routers, Audit: c.audit, ReadStatus: c.api.BuildStatus})
 	c.api.ObserveRequest = registry.ObserveRequest
 	return c.startMetricsListener(registry.NewHandler())
@@ -204,7 +208,7 @@ func (c *Controller) Address() string { return c.listener.Addr().String() }
 func (c *Controller) MetricsAddress() string { return c.metricsAddress }
 
 // Lease returns the controller's present condition.
-func (c *Controller) Lease() lease.Status { return c.node.Lease().Status() }
+func (c *Controller) Lease() lease.Status { return c.api.Blocks.Status() }
 
 // Status returns the controller's view of the cluster.
 func (c *Controller) Status() *apiv1.ClusterStatus { return c.api.BuildStatus() }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
+	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 )
@@ -20,7 +21,7 @@ import (
 const (
 	// maxAnonymousConnections bounds the HTTP connections with no valid client certificate.
 	maxAnonymousConnections = 2048
-	maxHeaderSize           = 16 << 10
+	maxHeaderSize           = 16<<10 + oidc.MaxTokenSize
 	maxStreamsPerConnection = 2048
 	// transferTimeout bounds the reading of one request, and a stall while writing a reply.
 	transferTimeout = 30 * time.Second

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -24,6 +25,7 @@ const (
 )
 
 func (c *Controller) runMaintenance() {
+	var providerWarnings []string
 	for {
 		select {
 		case <-c.lifetime.Done():
@@ -33,6 +35,7 @@ func (c *Controller) runMaintenance() {
 		if err := c.refreshCredentials(); err != nil {
 			c.options.Logger.Error("cannot refresh the controller's certificate", "error", err)
 		}
+		providerWarnings = c.logProviderWarnings(providerWarnings)
 		if lease.Check(lease.Write, c.Lease(), lease.Limits{}) != nil {
 			continue
 		}
@@ -45,6 +48,17 @@ func (c *Controller) runMaintenance() {
 			}
 		}
 	}
+}
+
+// logProviderWarnings logs the current warnings that previous lacks, and returns all current ones.
+func (c *Controller) logProviderWarnings(previous []string) []string {
+	current := c.api.ListProviderWarnings()
+	for _, warning := range current {
+		if !slices.Contains(previous, warning) {
+			c.options.Logger.Warn("an OIDC provider needs attention", "warning", warning)
+		}
+	}
+	return current
 }
 
 // buildAddressUpdate commits a move to another address. It omits the keys, so

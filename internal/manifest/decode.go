@@ -123,9 +123,10 @@ func (d *decoder) decodeObject(node *yaml.Node) error {
 		assertion.Allow, assertion.Source = expect.Value == "allow", source
 		d.transaction.Assertions = append(d.transaction.Assertions, assertion)
 	} else {
-		// A manifest is the whole truth about admin, whereas the store would keep an omitted value.
+		// A manifest is the whole truth about admin and role, whereas the store would keep an omitted value.
 		if identity, isIdentity := message.(*apiv1.Identity); isIdentity {
 			identity.Admin = new(false)
+			identity.Role = apiv1.Role_ROLE_UNSPECIFIED.Enum()
 		}
 		object := store.NewObject(message)
 		object.Source = source

@@ -97,7 +97,7 @@ func encodeMessage(message protoreflect.Message, omittedFields []string) *yaml.N
 // encodeField returns nil if the field is not set.
 func encodeField(message protoreflect.Message, name string) *yaml.Node {
 	field := message.Descriptor().Fields().ByName(protoreflect.Name(name))
-	if !message.Has(field) {
+	if !message.Has(field) || field.Enum() != nil && !field.IsList() && message.Get(field).Enum() == 0 {
 		return nil
 	}
 	if !field.IsList() {

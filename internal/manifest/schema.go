@@ -24,18 +24,19 @@ var ExportedKinds = []apiv1.Kind{
 // documentFields lists the fields that users write, in the order of an export. It
 // omits what the store assigns. An Assertion also has the field "expect".
 var documentFields = map[protoreflect.Name][]string{
-	"Identity":        {"name", "attributes", "admin", "blocked", "staff", "public_key"},
+	"Identity":        {"name", "attributes", "admin", "role", "blocked", "staff", "public_key"},
 	"Service":         {"name", "attributes", "addresses", "ports", "close_on_session_expiry"},
 	"Policy":          {"name", "action", "identities", "services", "routers"},
 	"Router":          {"name", "attributes", "region", "transit", "uplinks", "draining", "public_key", "exchange_key"},
 	"Terminator":      {"name", "service", "router", "target", "forward", "proxy_protocol", "cost", "precedence", "disabled"},
 	"HostSettings":    {"service", "host", "cost", "precedence", "disabled"},
-	"OidcProvider":    {"name", "issuer", "audience", "name_claim", "attributes", "mappings", "jwks"},
+	"OidcProvider":    {"name", "issuer", "audience", "client_secret", "scopes", "name_claim", "required_claims", "attributes", "mappings", "jwks"},
 	"ClusterSettings": {"session_ttl_ms", "max_isolation_ms"},
 	"Assertion":       {"name", "action", "identities", "services", "routers"},
 	"Selector":        {"names", "any_of", "all_of", "all"},
 	"Staff":           {"provider", "subject"},
-	"ClaimMapping":    {"claim", "value", "attributes"},
+	"ClaimMapping":    {"claim", "value", "attributes", "role"},
+	"Claim":           {"claim", "value"},
 }
 
 // formatEnum returns a value as documents write it: ACTION_USE_ROUTER is use_router.

@@ -63,6 +63,13 @@ func verifyEncoded(provider *apiv1.OidcProvider, encoded string) (*User, error) 
 	return token.Verify(provider, testTime)
 }
 
+func describeOutcome(user *User, err error) string {
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("{%s %s %v} %v", user.Subject, user.Name, user.Attributes, user.OmittedClaim)
+}
+
 func TestVerify(t *testing.T) {
 	provider := newProvider(t)
 	sign := func(overrides claimSet) string {
@@ -71,16 +78,16 @@ func TestVerify(t *testing.T) {
 	otherKey := ed25519.NewKeyFromSeed([]byte(strings.Repeat("x", ed25519.SeedSize)))
 	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + strings.Split(sign(nil), ".")[1] + "."
 	for name, testCase := range map[string]struct{ token, expected string }{
-		"valid":              {sign(nil), "&{1 ada@example.com []} <nil>"},
+		"valid":              {sign(nil), "{1 ada@example.com []} <nil>"},
 		"mapped claims":      {sign(claimSet{"realm": claimSet{"roles": []string{"x", "dispatch"}}, "https://example.com/site": 12}), "[dispatcher site-12]} <nil>"},
-		"unverified email":   {sign(claimSet{"email": "boss@example.com", "email_verified": false}), "&{1  []} <nil>"},
+		"unverified email":   {sign(claimSet{"email": "boss@example.com", "email_verified": false}), "{1  []} <nil>"},
 		"within skew":        {sign(claimSet{"nbf": testTime.Unix() + 60}), "} <nil>"},
 		"beyond skew":        {sign(claimSet{"iat": testTime.Unix() + 61}), "not valid yet"},
 		"expired":            {sign(claimSet{"exp": testTime.Unix()}), "expired"},
 		"no expiry":          {sign(claimSet{"exp": nil}), "lacks sub or exp"},
 		"no subject":         {sign(claimSet{"sub": nil}), "lacks sub or exp"},
-		"other issuer":       {sign(claimSet{"iss": "https://other.example"}), "not from issuer"},
-		"other audience":     {sign(claimSet{"aud": "other"}), "not from issuer"},
+		"other issuer":       {sign(claimSet{"iss": "https://other.example"}), `has issuer="https://other.example"`},
+		"other audience":     {sign(claimSet{"aud": "other"}), `audience="other", expected`},
 		"other client":       {sign(claimSet{"aud": []string{"holdfast", "other"}, "azp": "other"}), "another client"},
 		"other audience too": {sign(claimSet{"aud": []string{"holdfast", "other"}}), "another client"},
 		"authorized party":   {sign(claimSet{"aud": []string{"holdfast", "other"}, "azp": "holdfast"}), "} <nil>"},
@@ -89,7 +96,7 @@ func TestVerify(t *testing.T) {
 		"unsigned":           {unsigned, "malformed"},
 		"oversized":          {strings.Repeat("a", MaxTokenSize+1), "exceeds limit"},
 	} {
-		if outcome := fmt.Sprint(verifyEncoded(provider, testCase.token)); !strings.Contains(outcome, testCase.expected) {
+		if outcome := describeOutcome(verifyEncoded(provider, testCase.token)); !strings.Contains(outcome, testCase.expected) {
 			t.Errorf("%s: outcome = %q, expected %q", name, outcome, testCase.expected)
 		}
 	}

@@ -2,9 +2,11 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
@@ -23,7 +25,7 @@ type state struct {
 }
 
 func (s *Server) readState() state {
-	status := s.Node.Lease().Status()
+	status := s.Blocks.Status()
 	return state{status, s.Store.Current()}
 }
 
@@ -45,63 +47,156 @@ func replaceIndex(err error, index uint64) error {
 	return apierror.FromProto(message)
 }
 
-// authenticateAdmin decides from this controller's current state.
-func (s *Server) authenticateAdmin(ctx context.Context) (store.Identity, error) {
+// operator is an authenticated caller of the admin API. It is the zero value on the local socket.
+type operator struct {
+	store.Identity
+	actor *apiv1.Actor
+	// tokenRole is the role that a staff identity's ID token grants.
+	tokenRole apiv1.Role
+}
+
+// authenticateOperator requires the permission of the request's procedure. It
+// decides from this controller's current state.
+func (s *Server) authenticateOperator(ctx context.Context) (operator, error) {
+	if readAccess(ctx).isLocal {
+		return operator{}, nil
+	}
 	peer, err := readPeer(ctx)
 	if err != nil {
-		return store.Identity{}, err
+		return operator{}, err
 	}
-	notReady := s.readState().checkLease(lease.Maintain)
+	current := s.readState()
 	identity, err := s.Gateway.Authenticate(peer)
-	switch {
-	case err != nil && notReady != nil:
-		// The state may be empty or old, so it proves no denial.
-		return identity, notReady
-	case err != nil:
-		return identity, err
-	case !identity.Admin:
-		return identity, apierror.New(apierror.PermissionDenied, "identity %q is not an admin", identity.Name)
-	case identity.Staff != nil:
-		return identity, apierror.New(apierror.PermissionDenied, "staff identity %q cannot act as an admin by certificate alone", identity.Name)
+	if err != nil {
+		// The state of a controller that is not ready may be empty or old, so it proves no denial.
+		return operator{}, cmp.Or(current.checkLease(lease.Maintain), err)
 	}
-	return identity, nil
+	return s.checkPermission(ctx, identity, current.status.ClusterTime)
 }
 
-// authorizeAdmin applies the lease table to operation and requires an admin.
-func (s *Server) authorizeAdmin(ctx context.Context, operation lease.Operation) (store.Identity, error) {
-	if err := s.readState().checkLease(operation); err != nil {
-		return store.Identity{}, err
-	}
-	identity, err := s.authenticateAdmin(ctx)
-	return identity, s.recordDenial(ctx, err)
-}
-
-// authorizeWrite requires an admin. The caller must prove quorum itself, which
-// is stricter than the lease table. The store checks the admin again.
-func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
-	identity, err := s.authenticateAdmin(ctx)
-	if _, anonymous := readPeer(ctx); err != nil && anonymous == nil {
-		current := s.readState()
-		if noQuorum := current.checkLease(lease.Write); noQuorum == nil {
-			// The admin may be newer than this controller's state.
-			if _, err := s.Node.ReadIndex(ctx); err != nil {
-				return identity, err
-			}
-			identity, err = s.authenticateAdmin(ctx)
-		} else if !current.status.Ready {
-			return identity, noQuorum
+func (s *Server) checkPermission(ctx context.Context, identity store.Identity, clusterTime time.Time) (operator, error) {
+	request, snapshot := readAccess(ctx), s.Store.Current()
+	caller := operator{Identity: identity, actor: &apiv1.Actor{Id: uint32(identity.ID), Key: identity.PublicKey[:]}}
+	var omittedClaim error
+	if identity.Staff != nil {
+		if request.idToken == "" {
+			return caller, apierror.New(apierror.PermissionDenied, "staff identity %q has no role by certificate alone: run `holdfast login --oidc`, or send an ID token", identity.Name)
 		}
+		user, err := snapshot.VerifyIDToken(&identity, request.idToken, clusterTime)
+		if err != nil {
+			return caller, err
+		}
+		caller.tokenRole = user.Role
+		caller.actor.Claim = user.RoleClaim
+		omittedClaim = user.OmittedClaim
+	}
+	granted := snapshot.ResolvePermission(caller.actor)
+	if granted >= request.required {
+		return caller, nil
+	}
+	denial := apierror.New(apierror.PermissionDenied, "identity %q has role=%s, and this procedure requires %s", identity.Name, granted, request.required)
+	if omittedClaim != nil {
+		denial.Message += ": " + omittedClaim.Error()
+	}
+	return caller, denial
+}
+
+// authenticateAdmin is authenticateOperator for a caller that needs only the identity.
+func (s *Server) authenticateAdmin(ctx context.Context) (store.Identity, error) {
+	caller, err := s.authenticateOperator(ctx)
+	return caller.Identity, err
+}
+
+// checkRequestLease applies the lease table to operation. On the local socket the
+// age of the state limits no read, because no revocation concerns its callers.
+func (s *Server) checkRequestLease(ctx context.Context, operation lease.Operation) error {
+	if readAccess(ctx).isLocal && operation == lease.LocalRead {
+		operation = lease.Maintain
+	}
+	err := s.readState().checkLease(operation)
+	if errors.Is(err, apierror.LeaseExpired) {
+		return apierror.New(apierror.LeaseExpired, "%s; on the controller's host, pass --data-dir to read from its local socket", apierror.ToProto(err).Message)
+	}
+	return err
+}
+
+// authorizeOperator applies the lease table to operation and requires the permission of the request's procedure.
+func (s *Server) authorizeOperator(ctx context.Context, operation lease.Operation) (operator, error) {
+	if err := s.checkRequestLease(ctx, operation); err != nil {
+		return operator{}, err
+	}
+	caller, err := s.authenticateOperator(ctx)
+	if err == nil {
+		s.recordMappedRole(ctx, caller)
+	}
+	return caller, s.recordDenial(ctx, err)
+}
+
+// authorizeAdmin is authorizeOperator for a caller that needs only the identity.
+func (s *Server) authorizeAdmin(ctx context.Context, operation lease.Operation) (store.Identity, error) {
+	caller, err := s.authorizeOperator(ctx, operation)
+	return caller.Identity, err
+}
+
+// recordMappedRole commits a role that differs from the one at enrollment, so that
+// a helpdesk cannot change this identity. The caller's next request repeats a failed attempt.
+func (s *Server) recordMappedRole(ctx context.Context, caller operator) {
+	if caller.tokenRole == caller.MappedRole || !s.readState().status.Quorum {
+		return
+	}
+	update := &apiv1.SetMappedRole{IdentityId: uint32(caller.ID), Role: caller.tokenRole}
+	_, _ = s.Commit(ctx, &apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetMappedRole{SetMappedRole: update}}}})
+}
+
+// authorizeWrite requires the permission of the request's procedure. The caller must
+// prove quorum itself, which is stricter than the lease table. The log checks the actor again.
+func (s *Server) authorizeWrite(ctx context.Context) (store.Identity, error) {
+	if _, err := readPeer(ctx); err != nil {
+		return store.Identity{}, s.recordDenial(ctx, err)
+	}
+	caller, err := s.authenticateOperator(ctx)
+	current := s.readState()
+	// A denial may rest on old state, and a grant may predate a block that a peer took during an outage.
+	needsConfirmation := err != nil && current.status.Quorum || err == nil && !s.Blocks.IsSynchronized()
+	if needsConfirmation {
+		if _, err := s.Node.ReadIndex(ctx); err != nil {
+			return caller.Identity, err
+		}
+		s.Blocks.Synchronize(ctx)
+		caller, err = s.authenticateOperator(ctx)
+	} else if err != nil && !current.status.Ready {
+		return caller.Identity, current.checkLease(lease.Write)
 	}
 	if err != nil {
 		// An index would tell the client that this is the request's committed outcome.
-		err = s.recordDenial(ctx, replaceIndex(err, 0))
+		return caller.Identity, s.recordDenial(ctx, replaceIndex(err, 0))
 	}
-	return identity, err
+	s.recordMappedRole(ctx, caller)
+	return caller.Identity, nil
+}
+
+// setActor makes the log check transaction against the caller's rights. It refuses
+// content that no state would permit, so that such content never enters the log.
+func (s *Server) setActor(ctx context.Context, identity store.Identity, transaction *apiv1.Transaction) error {
+	caller, err := s.checkPermission(ctx, identity, s.readState().status.ClusterTime)
+	if err == nil && !identity.Admin {
+		_, err = store.ListSupportTargets(transaction)
+	}
+	store.SetActor(transaction, caller.actor)
+	return s.recordDenial(ctx, err)
+}
+
+// requireCertificate keeps an anonymous caller from making the controller wait.
+func requireCertificate(ctx context.Context) (err error) {
+	if !readAccess(ctx).isLocal {
+		_, err = readPeer(ctx)
+	}
+	return err
 }
 
 // prepareRead waits until the state satisfies a read's consistency options.
 func (s *Server) prepareRead(ctx context.Context, minIndex uint64, linearizable bool) error {
-	if _, err := readPeer(ctx); err != nil {
+	if err := requireCertificate(ctx); err != nil {
 		return err
 	}
 	if linearizable {
@@ -109,34 +204,27 @@ func (s *Server) prepareRead(ctx context.Context, minIndex uint64, linearizable 
 			return err
 		}
 	}
-	if err := s.readState().checkLease(lease.LocalRead); err != nil {
+	if err := s.checkRequestLease(ctx, lease.LocalRead); err != nil {
 		return err
 	}
 	_, err := s.Gateway.WaitForIndex(ctx, minIndex)
 	return err
 }
 
-// authorizeRead returns the snapshot for an admin's read.
+// authorizeRead returns the snapshot for an operator's read.
 func (s *Server) authorizeRead(ctx context.Context, minIndex uint64, linearizable bool) (*store.Snapshot, error) {
 	if err := s.prepareRead(ctx, minIndex, linearizable); err != nil {
 		return nil, err
 	}
-	if _, err := s.authorizeAdmin(ctx, lease.LocalRead); err != nil {
+	if _, err := s.authorizeOperator(ctx, lease.LocalRead); err != nil {
 		return nil, err
 	}
 	return s.Store.Current(), nil
 }
 
-// authorizeDiagnosis is authorizeRead for operations that an operator needs
-// during an outage of any length.
+// authorizeDiagnosis is authorizeRead for a local read that also reports the lease.
 func (s *Server) authorizeDiagnosis(ctx context.Context, minIndex uint64) (state, error) {
-	if _, err := readPeer(ctx); err != nil {
-		return state{}, err
-	}
-	if _, err := s.Gateway.WaitForIndex(ctx, minIndex); err != nil {
-		return state{}, err
-	}
-	_, err := s.authorizeAdmin(ctx, lease.Maintain)
+	_, err := s.authorizeRead(ctx, minIndex, false)
 	return s.readState(), err
 }
 

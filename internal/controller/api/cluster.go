@@ -13,6 +13,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
@@ -83,7 +84,11 @@ func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, strea
 		return encodeError(err)
 	}
 	output := bufio.NewWriterSize(chunkWriter{stream}, backupChunkSize)
-	info, err := s.Node.Backup(ctx, output)
+	var info consensus.BackupInfo
+	err := s.Blocks.WriteBackupSection(output)
+	if err == nil && !request.BlocksOnly {
+		info, err = s.Node.Backup(ctx, output)
+	}
 	if err == nil {
 		err = output.Flush()
 	}
@@ -94,7 +99,7 @@ func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, strea
 
 // WatchAudit implements ClusterService.
 func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, stream *connect.ServerStream[apiv1.AuditEvent]) error {
-	if _, err := s.authorizeAdmin(ctx, lease.ClusterStatus); err != nil {
+	if _, err := s.authorizeAdmin(ctx, lease.LocalRead); err != nil {
 		return encodeError(err)
 	}
 	subscription, err := s.Audit.Subscribe()
@@ -103,8 +108,11 @@ func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, str
 	}
 	defer subscription.Close()
 	for event := subscription.Receive(ctx); event != nil; event = subscription.Receive(ctx) {
-		// A revoked admin's stream ends before its next event.
+		// The stream of a revoked caller, or of a controller whose lease has ended, stops before its next event.
 		if _, err := s.authenticateAdmin(ctx); err != nil {
+			return encodeError(err)
+		}
+		if err := s.checkRequestLease(ctx, lease.LocalRead); err != nil {
 			return encodeError(err)
 		}
 		if err := stream.Send(event); err != nil {

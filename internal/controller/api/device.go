@@ -44,7 +44,7 @@ func decideWithCatchUp[Response any](ctx context.Context, s *Server, minIndex ui
 // Login implements DeviceService.
 func (s *Server) Login(ctx context.Context, request *apiv1.LoginRequest) (*apiv1.LoginResponse, error) {
 	reply, err := decideWithCatchUp(ctx, s, request.MinIndex, func(peer pki.Peer) (*wirev1.LoginReply, error) {
-		return s.Gateway.Login(ctx, peer, request.IdToken)
+		return s.Gateway.Login(ctx, peer, cmp.Or(request.IdToken, readAccess(ctx).idToken))
 	})
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (s *Server) ListServices(ctx context.Context, request *apiv1.ListServicesRe
 	}
 	current := s.readState()
 	identity, _ := current.snapshot.Identity(ids.Identity(peer.ID))
-	if err := current.snapshot.CheckStaffLogin(&identity, request.IdToken, current.status.ClusterTime); err != nil {
+	if err := current.snapshot.CheckStaffLogin(&identity, cmp.Or(request.IdToken, readAccess(ctx).idToken), current.status.ClusterTime); err != nil {
 		return nil, s.recordDenial(ctx, err)
 	}
 	view := &wirev1.ServiceView{}
@@ -78,11 +78,11 @@ func (s *Server) ListServices(ctx context.Context, request *apiv1.ListServicesRe
 	return response, nil
 }
 
-// GetDirectory implements DeviceService. A host needs it to bind, so it follows that rule.
+// GetDirectory implements DeviceService.
 func (s *Server) GetDirectory(ctx context.Context, request *apiv1.GetDirectoryRequest) (*apiv1.Directory, error) {
 	return decideWithCatchUp(ctx, s, request.MinIndex, func(peer pki.Peer) (*apiv1.Directory, error) {
 		current := s.readState()
-		if err := current.checkLease(lease.Bind); err != nil {
+		if err := current.checkLease(lease.LocalRead); err != nil {
 			return nil, err
 		}
 		if peer.Role != pki.RoleRouter {

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -53,7 +54,9 @@ func (s *Server) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnro
 		if response, err = s.commitSecret(ctx, admin, current, request, grant.Secret); err != nil {
 			return nil, err
 		}
-	} else if current.snapshot.OIDCProvider(grant.OidcProvider) == nil {
+	} else if provider := current.snapshot.OIDCProvider(grant.OidcProvider); provider != nil {
+		grant.OidcClient = oidc.DescribeClient(provider)
+	} else {
 		return nil, newNotFound(apiv1.Kind_KIND_OIDC_PROVIDER, grant.OidcProvider)
 	}
 	response.Token, err = apicodec.EncodeGrant(grant)

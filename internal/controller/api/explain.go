@@ -12,8 +12,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// Explain implements ConfigService. It answers at any lease age, because an
-// expired lease is one of the causes that it reports.
+// Explain implements ConfigService. On the local socket it answers at any lease
+// age, because an expired lease is one of the causes that it reports.
 func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*apiv1.ExplainResponse, error) {
 	current, err := s.authorizeDiagnosis(ctx, request.MinIndex)
 	if err != nil {

@@ -119,19 +119,13 @@ func (s *Server) ListLinks(ctx context.Context, request *apiv1.ListRuntimeReques
 	return response, nil
 }
 
-// ListCircuits implements RuntimeService. Takeover continues at any lease age,
-// and so does this view of it. A limit selects arbitrary circuits.
+// ListCircuits implements RuntimeService. A limit selects arbitrary circuits.
 func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListCircuitsResponse, error) {
-	if request.Linearizable {
-		if err := s.prepareRead(ctx, request.MinIndex, true); err != nil {
-			return nil, err
-		}
-	}
-	current, err := s.authorizeDiagnosis(ctx, request.MinIndex)
+	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, owner := current.snapshot, s.ReadCredentials().Name
+	owner := s.ReadCredentials().Name
 	response := &apiv1.ListCircuitsResponse{Index: snapshot.Index()}
 	for circuit := range s.Gateway.Circuits() {
 		id := circuit.ID.String()

@@ -49,7 +49,9 @@ type Server struct {
 
 // NewHandler returns the routes of the TLS listener. Each request's context
 // must derive from WithCaller.
-func (s *Server) NewHandler() *http.ServeMux {
+func (s *Server) NewHandler() http.Handler { return applyRules(s.newRoutes(), onNetwork) }
+
+func (s *Server) newRoutes() *http.ServeMux {
 	mux := http.NewServeMux()
 	options := s.buildOptions(maxRequestSize)
 	mountService := func(path string, handler http.Handler) {
@@ -60,6 +62,7 @@ func (s *Server) NewHandler() *http.ServeMux {
 	mountService(apiv1connect.NewDeviceServiceHandler(s, options))
 	mountService(apiv1connect.NewClusterServiceHandler(s, options))
 	mountService(apiv1connect.NewConsoleServiceHandler(s, options))
+	mountService(apiv1connect.NewLocalServiceHandler(s, options))
 	mux.Handle(console.Path, s.limitConcurrency(limitBody(s.newConsoleHandler(), maxRequestSize)))
 
 	_, applyHandler := apiv1connect.NewConfigServiceHandler(s, s.buildOptions(maxApplyRequestSize))
@@ -77,8 +80,7 @@ func (s *Server) NewHandler() *http.ServeMux {
 
 // NewLocalHandler returns the routes of the Unix socket.
 func (s *Server) NewLocalHandler() http.Handler {
-	_, handler := apiv1connect.NewLocalServiceHandler(s, s.buildOptions(maxRequestSize))
-	return encodeRefusals(handler)
+	return applyRules(s.newRoutes(), onLocalSocket)
 }
 
 func (s *Server) buildOptions(maxSize int) connect.HandlerOption {

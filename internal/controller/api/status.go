@@ -51,7 +51,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		status.Members = append(status.Members, described)
 	}
-	status.Warnings = listWarnings(status, raft.DiskStalled)
+	status.Warnings = append(listWarnings(status, raft.DiskStalled), s.ListProviderWarnings()...)
 	return status
 }
 

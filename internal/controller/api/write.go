@@ -63,7 +63,9 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	if err != nil {
 		return nil, err
 	}
-	transaction.ActorId, transaction.ActorKey = uint32(admin.ID), admin.PublicKey[:]
+	if err := s.setActor(ctx, admin, transaction); err != nil {
+		return nil, err
+	}
 	response, err := s.commitRequest(ctx, scopedID, transaction)
 	if s.Audit.HasSubscribers() {
 		result := response.GetResult()
@@ -103,6 +105,10 @@ func describeUpdate(update *apiv1.Update) string {
 		return fmt.Sprintf("set draining=%t %.128s", body.SetDraining.GetValue(), body.SetDraining.GetName())
 	case *apiv1.Update_SetSigningKeys:
 		return fmt.Sprintf("set signing keys %.128s", body.SetSigningKeys.GetController())
+	case *apiv1.Update_SetProviderKeys:
+		return fmt.Sprintf("set provider keys %.128s", body.SetProviderKeys.GetProvider())
+	case *apiv1.Update_SetMappedRole:
+		return fmt.Sprintf("set mapped role id=%d", body.SetMappedRole.GetIdentityId())
 	default:
 		return "enroll"
 	}
@@ -159,7 +165,7 @@ func (s *Server) ResolveRequest(ctx context.Context, request *apiv1.ResolveReque
 
 // Block implements ConfigService.
 func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
-	admin, err := s.authorizeAdmin(ctx, lease.Block)
+	admin, err := s.authorizeOperator(ctx, lease.Block)
 	if err != nil {
 		return nil, err
 	}
@@ -170,10 +176,10 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	if !found {
 		return nil, newNotFound(apiv1.Kind_KIND_IDENTITY, request.Identity)
 	}
-	if identity.ID == admin.ID {
-		return nil, apierror.New(apierror.InvalidArgument, "admin %q cannot block itself", admin.Name)
+	if s.Store.Current().IsSameSubject(identity.ID, admin.ID) {
+		return nil, apierror.New(apierror.InvalidArgument, "identity %q cannot block itself", admin.Name)
 	}
-	response, err := s.Blocks.Block(ctx, identity)
+	response, err := s.Blocks.Block(ctx, admin.actor, identity)
 	s.Audit.Record(&apiv1.AuditEvent{
 		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
 		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
@@ -181,11 +187,9 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	return response, err
 }
 
-// ShareBlocks implements BlockService.
+// ShareBlocks implements BlockService. A controller that is not ready answers too,
+// because a peer that starts with it must learn of its blocks.
 func (s *Server) ShareBlocks(_ context.Context, request *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
-	if err := s.readState().checkLease(lease.Block); err != nil {
-		return nil, err
-	}
 	return s.Blocks.Receive(request)
 }
 

@@ -1,39 +1,41 @@
+// Package block enforces emergency denies until the log holds them.
+//
+// A pending block only removes access, so a minority may create one. It is a
+// write with an actor, which the log checks again. It ends when committed state
+// settles it: see Settle. The store applies the same rules, so a controller or
+// router that returns late cannot revive a lifted block.
 package block
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const (
-	reconcileInterval = 500 * time.Millisecond
-	// shareTimeout covers a handshake across regions and the peer's saveTimeout.
-	shareTimeout = 900 * time.Millisecond
-)
+const reconcileInterval = 500 * time.Millisecond
 
 // Options holds the dependencies of a Manager. All are required.
 type Options struct {
-	ID            ids.Controller
-	Name          string
+	// Credentials supplies the controller's ID, name and node key, which never change.
+	Credentials   *pki.Credentials
 	FS            vfs.FS
 	DataDirectory string
 	Store         *store.Store
 	ReadStatus    func() lease.Status
-	// Enforce receives the whole set of pending blocks after each change.
-	Enforce func([]ids.Identity)
-	Commit  func(context.Context, *apiv1.Transaction) (*apiv1.ApplyResponse, error)
+	Commit        func(context.Context, *apiv1.Transaction) (*apiv1.ApplyResponse, error)
 	// Share calls BlockService.ShareBlocks on a peer.
 	Share  func(context.Context, *apiv1.Controller, *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error)
 	Logger *slog.Logger
@@ -43,162 +45,166 @@ type Options struct {
 type Manager struct {
 	options Options
 	pending *set
+	// hasAskedPeers is set once, when the first exchange of this process ends.
+	hasAskedPeers atomic.Bool
+	// synchronizedAt is the process clock's reading at the last observation of a
+	// quorum that has lasted since an exchange, or 0.
+	synchronizedAt   atomic.Int64
+	synchronizations singleflight.Group
 }
 
-// Load enforces the blocks that the data directory holds.
+// Load reads the blocks that the data directory holds.
 func Load(options Options) (*Manager, error) {
-	pending, err := loadSet(options.FS, options.DataDirectory, options.Enforce)
-	return &Manager{options, pending}, err
+	pending, err := loadSet(options.FS, options.DataDirectory)
+	return &Manager{options: options, pending: pending}, err
 }
 
-// Run saves, shares and commits pending blocks until ctx ends. With none
-// pending it writes nothing and calls no peer.
+// SetEnforcer passes enforce the identities of all pending blocks, now and within each change.
+func (m *Manager) SetEnforcer(enforce func([]ids.Identity)) { m.pending.setEnforcer(enforce) }
+
+// Run saves, shares and commits pending blocks until ctx ends. With none pending
+// it writes nothing, and calls peers only at the start and when quorum returns.
 func (m *Manager) Run(ctx context.Context) {
 	// Run does not wait for a save, which a stalled disk could block forever.
 	go m.pending.saveChanges(ctx, m.options.Logger)
+	m.askPeersAtStart(ctx)
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	// A commit may take longer than maxObservationGap.
+	loops.Go(func() { runPeriodically(ctx, m.observeQuorum) })
+	runPeriodically(ctx, m.reconcile)
+}
+
+func runPeriodically(ctx context.Context, step func(context.Context)) {
 	ticker := time.NewTicker(reconcileInterval)
 	defer ticker.Stop()
-	for {
+	for ctx.Err() == nil {
+		step(ctx)
 		select {
 		case <-ctx.Done():
-			return
 		case <-ticker.C:
-			m.reconcile(ctx)
 		}
 	}
 }
 
 func (m *Manager) reconcile(ctx context.Context) {
-	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	m.pending.replaceBlocks(func(block *apiv1.PendingBlock) *apiv1.PendingBlock {
-		if block.DecidedMs == 0 && !status.ClusterTime.IsZero() {
-			return newBlock(ids.Identity(block.IdentityId), block.Identity, status)
-		}
-		if isLifted(block, snapshot) {
-			return nil
-		}
-		return block
-	})
+	m.refreshBlocks()
+	if len(m.pending.listBlocks()) == 0 {
+		return
+	}
+	if m.options.ReadStatus().Quorum {
+		m.Synchronize(ctx)
+		m.refreshBlocks()
+	}
+	// Oldest first, so that a block of an actor precedes the blocks that the actor made after it.
 	for _, block := range m.pending.listBlocks() {
 		if _, err := m.commitBlock(ctx, block); err != nil && !isRejection(err) {
 			break
 		}
 	}
 	if blocks := m.pending.listBlocks(); len(blocks) > 0 {
-		m.shareBlocks(ctx, blocks, &apiv1.BlockResponse{})
+		m.exchangeBlocks(ctx, blocks)
 	}
 }
 
-func newBlock(id ids.Identity, name string, status lease.Status) *apiv1.PendingBlock {
-	block := &apiv1.PendingBlock{IdentityId: uint32(id), Identity: name}
-	if !status.ClusterTime.IsZero() {
-		block.DecidedMs = status.ClusterTime.UnixMilli()
+// refreshBlocks drops the settled blocks, and dates and signs those that need it.
+func (m *Manager) refreshBlocks() {
+	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
+	for _, block := range m.pending.listBlocks() {
+		needsDate := block.DecidedMs == 0 && !status.ClusterTime.IsZero()
+		hasLostSigner := snapshot.Index() >= block.Index && snapshot.Controller(ids.Controller(block.SignerId)) == nil
+		switch settlement := Settle(snapshot, block); {
+		case settlement == Refused:
+			m.dropRefused(block, checkBlock(snapshot, block))
+		case settlement != Pending:
+			m.pending.replaceBlock(block, nil)
+		case needsDate:
+			dated := block.CloneVT()
+			dated.DecidedMs = selectDecisionTime(snapshot, ids.Identity(block.IdentityId), status)
+			m.pending.replaceBlock(block, signBlock(m.options.Credentials, dated))
+		case hasLostSigner && block.SignerId != m.options.Credentials.ID:
+			m.pending.replaceBlock(block, signBlock(m.options.Credentials, block))
+		}
 	}
-	return block
 }
 
-func isLifted(block *apiv1.PendingBlock, snapshot *store.Snapshot) bool {
-	identity, _ := snapshot.Identity(ids.Identity(block.IdentityId))
-	return block.DecidedMs != 0 && identity.UnblockedMs >= block.DecidedMs
+func (m *Manager) dropRefused(block *apiv1.PendingBlock, reason error) {
+	m.options.Logger.Warn("the log refused an emergency block", "identity", block.Identity, "actor_id", block.Actor.GetId(), "error", reason)
+	m.pending.replaceBlock(block, nil)
 }
 
-// isRejection reports whether the log refused the block, for example because its
-// identity is deleted or is the last admin.
-func isRejection(err error) bool {
-	return errors.Is(err, apierror.NotFound) || errors.Is(err, apierror.InvalidArgument) || errors.Is(err, apierror.Conflict)
+// selectDecisionTime returns 0 if cluster time is unknown.
+func selectDecisionTime(snapshot *store.Snapshot, id ids.Identity, status lease.Status) int64 {
+	if status.ClusterTime.IsZero() {
+		return 0
+	}
+	// An applied unblock precedes this block, even if its proposer's cluster time was ahead.
+	identity, _ := snapshot.Identity(id)
+	return max(status.ClusterTime.UnixMilli(), identity.UnblockedMs+1)
 }
 
 // commitBlock ends the pending block if the log accepts or rejects it.
-func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (uint64, error) {
+func (m *Manager) commitBlock(ctx context.Context, block *apiv1.PendingBlock) (*apiv1.ApplyResponse, error) {
 	if err := lease.Check(lease.Write, m.options.ReadStatus(), lease.Limits{}); err != nil {
-		return 0, err
+		return nil, err
 	}
-	flag := &apiv1.SetFlag{Name: block.Identity, Id: block.IdentityId, Value: true, DecidedMs: block.DecidedMs}
-	applied, err := m.options.Commit(ctx, &apiv1.Transaction{Updates: []*apiv1.Update{{Body: &apiv1.Update_SetBlocked{SetBlocked: flag}}}})
-	if err != nil && !isRejection(err) {
-		return 0, err
+	applied, err := m.options.Commit(ctx, buildTransaction(block))
+	if isRejection(err) {
+		m.dropRefused(block, err)
+	} else if err == nil {
+		m.pending.replaceBlock(block, nil)
 	}
-	if err != nil {
-		m.options.Logger.Warn("the log refused an emergency block", "identity", block.Identity, "error", err)
-	}
-	m.pending.replaceBlocks(func(current *apiv1.PendingBlock) *apiv1.PendingBlock {
-		if current.EqualVT(block) {
-			return nil
-		}
-		return current
-	})
-	return applied.GetIndex(), err
+	return applied, err
 }
 
-// shareBlocks adds each peer that enforces blocks to response.
-func (m *Manager) shareBlocks(ctx context.Context, blocks []*apiv1.PendingBlock, response *apiv1.BlockResponse) {
-	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
-	defer cancel()
-	var (
-		calls sync.WaitGroup
-		mutex sync.Mutex
-	)
-	for peer := range m.options.Store.Current().Controllers() {
-		if ids.Controller(peer.Id) == m.options.ID {
-			continue
-		}
-		calls.Go(func() {
-			if reply, err := m.options.Share(ctx, peer, &apiv1.PendingBlocks{Version: formatVersion, Blocks: blocks}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				addController(response, peer.Name, reply.Saved)
-			}
+// Block denies target, and for staff every identity of its subject, on the authority
+// of actor. It then commits the block or, failing that, shares it with the reachable peers.
+func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Identity) (*apiv1.BlockResponse, error) {
+	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
+	newBlock := func(identity store.Identity) *apiv1.PendingBlock {
+		return signBlock(m.options.Credentials, &apiv1.PendingBlock{
+			IdentityId: uint32(identity.ID), Identity: identity.Name, Actor: actor,
+			DecidedMs: selectDecisionTime(snapshot, identity.ID, status), Index: snapshot.Index(),
 		})
 	}
-	calls.Wait()
-}
-
-func addController(response *apiv1.BlockResponse, name string, saved bool) {
-	response.Controllers = append(response.Controllers, name)
-	if !saved {
-		response.Unsaved = append(response.Unsaved, name)
-	}
-}
-
-// Block puts a deny in force, then commits it or, failing that, shares it with
-// the reachable peers.
-func (m *Manager) Block(ctx context.Context, identity store.Identity) (*apiv1.BlockResponse, error) {
-	block := newBlock(identity.ID, identity.Name, m.options.ReadStatus())
-	if block.DecidedMs != 0 {
-		// An applied unblock precedes this block, even if its proposer's cluster time was ahead.
-		block.DecidedMs = max(block.DecidedMs, identity.UnblockedMs+1)
-	}
-	if err := m.pending.addBlocks(block); err != nil {
+	blocks, response := []*apiv1.PendingBlock{newBlock(target)}, &apiv1.BlockResponse{}
+	if err := checkBlock(snapshot, blocks[0]); err != nil {
 		return nil, err
 	}
-	index, err := m.commitBlock(ctx, block)
-	if isRejection(err) {
-		return nil, err
+	for _, identity := range snapshot.ListSubjectIdentities(target.ID) {
+		response.Identities = append(response.Identities, identity.Name)
+		if identity.ID != target.ID {
+			blocks = append(blocks, newBlock(identity))
+		}
 	}
-	response := &apiv1.BlockResponse{Committed: err == nil, Index: index}
-	if !response.Committed {
-		m.shareBlocks(ctx, []*apiv1.PendingBlock{block}, response)
-	}
-	addController(response, m.options.Name, response.Committed || m.pending.waitUntilSaved())
-	slices.Sort(response.Controllers)
-	return response, nil
-}
-
-// Receive enforces the blocks that a peer shares.
-func (m *Manager) Receive(shared *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
-	if err := checkVersion(shared); err != nil {
-		return nil, err
-	}
-	status, snapshot := m.options.ReadStatus(), m.options.Store.Current()
-	// Without the second test, a peer that cannot hear the leader would cause a write with each call.
-	blocks := slices.DeleteFunc(shared.Blocks, func(block *apiv1.PendingBlock) bool {
-		identity, _ := snapshot.Identity(ids.Identity(block.IdentityId))
-		return isLifted(block, snapshot) || status.Quorum && identity.Blocked
-	})
 	if err := m.pending.addBlocks(blocks...); err != nil {
 		return nil, err
 	}
-	return &apiv1.ShareBlocksResponse{Saved: m.pending.waitUntilSaved()}, nil
+	if status.Quorum {
+		m.Synchronize(ctx)
+	}
+	// If a peer has blocked the actor, reconcile commits the two in order.
+	if !m.pending.containsIdentity(ids.Identity(actor.GetId())) {
+		for _, block := range blocks {
+			applied, err := m.commitBlock(ctx, block)
+			if isRejection(err) {
+				return nil, err
+			} else if err != nil {
+				break
+			}
+			response.Committed = true
+			response.Index = applied.Index
+			response.RegionDurable = applied.RegionDurable
+		}
+	}
+	savedByController := map[string]bool{}
+	if !response.Committed {
+		savedByController = m.exchangeBlocks(ctx, blocks)
+	}
+	savedByController[m.options.Credentials.Name] = response.Committed || m.pending.waitUntilSaved()
+	response.Controllers = slices.Sorted(maps.Keys(savedByController))
+	response.Unsaved = slices.DeleteFunc(slices.Clone(response.Controllers), func(name string) bool { return savedByController[name] })
+	return response, nil
 }
 
 // ListPending returns the names of the identities with an uncommitted block, sorted.
@@ -208,5 +214,5 @@ func (m *Manager) ListPending() []string {
 		names = append(names, block.Identity)
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }

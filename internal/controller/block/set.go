@@ -1,12 +1,7 @@
-// Package block enforces emergency denies until the log holds them.
-//
-// A pending block only removes access, so a minority may create one. It ends
-// when this controller has seen it commit, when its identity is deleted, or when
-// an unblock with a later cluster time commits. The store applies the same time
-// rule, so a controller that returns late cannot revive a lifted block.
 package block
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,27 +32,39 @@ const (
 	saveRetryDelay = time.Second
 )
 
+// blockKey separates the blocks of different actors, because the log may refuse one and accept another.
+type blockKey struct {
+	identity ids.Identity
+	actorID  uint32
+	actorKey string
+}
+
+func newBlockKey(block *apiv1.PendingBlock) blockKey {
+	return blockKey{ids.Identity(block.IdentityId), block.Actor.GetId(), string(block.Actor.GetKey())}
+}
+
 // set holds the pending blocks. A change is enforced at once and saved in the
 // background, so a stalled disk does not delay it.
 type set struct {
 	fs        vfs.FS
 	directory string
-	enforce   func([]ids.Identity)
 	dirty     chan struct{}
 
 	// mutex is taken before any lock of enforce.
-	mutex sync.Mutex
+	mutex   sync.Mutex
+	enforce func([]ids.Identity)
 	// blocks holds immutable messages.
-	blocks map[ids.Identity]*apiv1.PendingBlock
-	// version counts changes. saved is closed and replaced when savedVersion grows.
+	blocks map[blockKey]*apiv1.PendingBlock
+	// version counts changes. changed is closed and replaced when version grows, and
+	// saved when savedVersion does.
 	version, savedVersion uint64
-	saved                 chan struct{}
+	changed, saved        chan struct{}
 }
 
-func loadSet(fileSystem vfs.FS, directory string, enforce func([]ids.Identity)) (*set, error) {
+func loadSet(fileSystem vfs.FS, directory string) (*set, error) {
 	s := &set{
-		fs: fileSystem, directory: directory, enforce: enforce, dirty: make(chan struct{}, 1),
-		blocks: map[ids.Identity]*apiv1.PendingBlock{}, saved: make(chan struct{}),
+		fs: fileSystem, directory: directory, enforce: func([]ids.Identity) {}, dirty: make(chan struct{}, 1),
+		blocks: map[blockKey]*apiv1.PendingBlock{}, changed: make(chan struct{}), saved: make(chan struct{}),
 	}
 	path := fileSystem.PathJoin(directory, fileName)
 	file, err := fileSystem.Open(path)
@@ -79,10 +87,26 @@ func loadSet(fileSystem vfs.FS, directory string, enforce func([]ids.Identity)) 
 		return nil, fmt.Errorf("read emergency blocks from %s: %w", path, err)
 	}
 	for _, block := range stored.Blocks {
-		s.blocks[ids.Identity(block.IdentityId)] = block
+		s.blocks[newBlockKey(block)] = block
 	}
-	enforce(slices.Collect(maps.Keys(s.blocks)))
 	return s, nil
+}
+
+func (s *set) setEnforcer(enforce func([]ids.Identity)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.enforce = enforce
+	enforce(s.listIdentities())
+}
+
+// listIdentities requires mutex.
+func (s *set) listIdentities() []ids.Identity {
+	identities := make([]ids.Identity, 0, len(s.blocks))
+	for key := range s.blocks {
+		identities = append(identities, key.identity)
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
 }
 
 func checkVersion(blocks *apiv1.PendingBlocks) error {
@@ -92,24 +116,44 @@ func checkVersion(blocks *apiv1.PendingBlocks) error {
 	return nil
 }
 
+// listBlocks returns the oldest decision first, and the undated ones last.
 func (s *set) listBlocks() []*apiv1.PendingBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Collect(maps.Values(s.blocks))
+	return slices.SortedFunc(maps.Values(s.blocks), compareDecisions)
 }
 
-// addBlocks keeps the later decision for each identity.
+func (s *set) containsBlock(block *apiv1.PendingBlock) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return block.EqualVT(s.blocks[newBlockKey(block)])
+}
+
+func (s *set) containsIdentity(id ids.Identity) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(s.listIdentities(), id)
+}
+
+func (s *set) watchChanges() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.changed
+}
+
+// addBlocks keeps the later decision for each identity and actor.
 func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	changed := false
 	for _, block := range blocks {
-		id := ids.Identity(block.IdentityId)
-		switch current, found := s.blocks[id]; {
+		key := newBlockKey(block)
+		switch current, found := s.blocks[key]; {
 		case !found && len(s.blocks) >= maxPending:
 			err = apierror.New(apierror.Overloaded, "the controller holds its limit of %d uncommitted blocks", maxPending)
-		case !found || isLater(block, current):
-			s.blocks[id], changed = block, true
+		case !found || compareDecisions(block, current) > 0:
+			s.blocks[key] = block
+			changed = true
 		}
 	}
 	if changed {
@@ -118,33 +162,32 @@ func (s *set) addBlocks(blocks ...*apiv1.PendingBlock) (err error) {
 	return err
 }
 
-// isLater treats an unknown time as the present, which errs toward denial.
-func isLater(block, other *apiv1.PendingBlock) bool {
-	return other.DecidedMs != 0 && (block.DecidedMs == 0 || block.DecidedMs > other.DecidedMs)
+// compareDecisions treats an unknown time as the present, which errs toward denial.
+func compareDecisions(a, b *apiv1.PendingBlock) int {
+	return cmp.Compare(cmp.Or(a.DecidedMs, math.MaxInt64), cmp.Or(b.DecidedMs, math.MaxInt64))
 }
 
-// replaceBlocks replaces each block with the result of replace. nil removes it.
-func (s *set) replaceBlocks(replace func(*apiv1.PendingBlock) *apiv1.PendingBlock) {
+// replaceBlock does nothing unless the set still holds block. A nil replacement removes it.
+func (s *set) replaceBlock(block, replacement *apiv1.PendingBlock) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	changed := false
-	for id, block := range s.blocks {
-		replacement := replace(block)
-		changed = changed || replacement != block
-		if replacement == nil {
-			delete(s.blocks, id)
-		} else {
-			s.blocks[id] = replacement
-		}
+	key := newBlockKey(block)
+	switch {
+	case !block.EqualVT(s.blocks[key]):
+		return
+	case replacement == nil:
+		delete(s.blocks, key)
+	default:
+		s.blocks[key] = replacement
 	}
-	if changed {
-		s.publishChange()
-	}
+	s.publishChange()
 }
 
 func (s *set) publishChange() {
-	s.enforce(slices.Collect(maps.Keys(s.blocks)))
+	s.enforce(s.listIdentities())
 	s.version++
+	close(s.changed)
+	s.changed = make(chan struct{})
 	s.requestSave()
 }
 

@@ -16,10 +16,11 @@ import (
 func loadTestSet(t *testing.T, fs vfs.FS) (*set, *[]ids.Identity) {
 	t.Helper()
 	enforced := new([]ids.Identity)
-	pending, err := loadSet(fs, "/", func(identities []ids.Identity) { *enforced = identities })
+	pending, err := loadSet(fs, "/")
 	if err != nil {
 		t.Fatal(err)
 	}
+	pending.setEnforcer(func(identities []ids.Identity) { *enforced = identities })
 	return pending, enforced
 }
 
@@ -73,7 +74,7 @@ func TestCorruptFileIsRefused(t *testing.T) {
 	if _, err := file.Write([]byte(`{"version": 1, "blo`)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := loadSet(fs, "/", func([]ids.Identity) {}); err == nil {
+	if _, err := loadSet(fs, "/"); err == nil {
 		t.Error("a truncated file was accepted")
 	}
 }

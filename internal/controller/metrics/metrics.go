@@ -161,6 +161,10 @@ func (e emitter) emitNetwork(snapshot *store.Snapshot, network *gateway.Gateway)
 			e.emit("objects", "Configuration objects by kind.", float64(snapshot.Count(kind)), prometheus.Labels{"kind": label})
 		}
 	}
+	for provider := range snapshot.OIDCProviders() {
+		e.emit("oidc_unknown_key_refusals_total", "ID tokens of enrolled staff that no committed key verified, since a provider last changed.",
+			float64(snapshot.ReadKeyRefusals(provider.Name).Count), prometheus.Labels{"provider": provider.Name})
+	}
 	onlineRouters, upLinks := 0, 0
 	for _, router := range network.ListRouters() {
 		if router.Alive {

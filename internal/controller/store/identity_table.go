@@ -26,7 +26,14 @@ type Identity struct {
 	Staff                                  *apiv1.Staff
 	// UnblockedMs is the cluster time at which a block was last lifted, or 0.
 	UnblockedMs int64
+	// BlockedMs is the cluster time of the latest block in force, or 0 if unknown.
+	BlockedMs int64
+	// Role is granted by the configuration. MappedRole only records what an ID token last granted.
+	Role, MappedRole apiv1.Role
 }
+
+// blockTimes holds the fields of Identity that few identities have.
+type blockTimes struct{ blockedMs, unblockedMs int64 }
 
 // HasKey reports whether publicKey is the identity's committed key.
 func (i Identity) HasKey(publicKey []byte) bool {
@@ -45,6 +52,13 @@ const (
 	flagSelfEnrolled
 )
 
+// The upper four bits of identityFlags hold two roles.
+const (
+	roleShift       = 4
+	mappedRoleShift = 6
+	roleMask        = 3
+)
+
 // identityRow holds no pointer. A nameLength of 0 means absent.
 type identityRow struct {
 	publicKey    [ed25519.PublicKeySize]byte
@@ -56,6 +70,8 @@ type identityRow struct {
 }
 
 func (r *identityRow) has(flag identityFlags) bool { return r.flags&flag != 0 }
+
+func (r *identityRow) readRole(shift int) apiv1.Role { return apiv1.Role(r.flags >> shift & roleMask) }
 
 func (r *identityRow) isUsableAdmin() bool {
 	return r.flags&(flagAdmin|flagEnrolled|flagBlocked) == flagAdmin|flagEnrolled
@@ -78,7 +94,7 @@ type identityTable struct {
 	names            persistent.NameIndex
 	attributes       attributeSets
 	staff            persistent.Vector[*apiv1.Staff]
-	unblockTimes     persistent.Vector[int64]
+	blockTimes       persistent.Vector[blockTimes]
 	rowCount         int
 	usableAdminCount int
 }
@@ -108,9 +124,11 @@ func (t *identityTable) findIdentity(id uint32) (Identity, bool) {
 	if row == nil {
 		return Identity{}, false
 	}
+	times := t.blockTimes.Get(id)
 	return Identity{
 		ID: ids.Identity(id), Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
-		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: t.unblockTimes.Get(id),
+		PublicKey: row.publicKey, KeyIndex: row.keyIndex, Staff: t.staff.Get(id), UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs,
+		Role: row.readRole(roleShift), MappedRole: row.readRole(mappedRoleShift),
 		Enrolled: row.has(flagEnrolled), SelfEnrolled: row.has(flagSelfEnrolled), Admin: row.has(flagAdmin), Blocked: row.has(flagBlocked),
 	}, true
 }
@@ -138,10 +156,15 @@ func (t *identityTable) findMessage(id uint32) *apiv1.Identity {
 
 // fillMessage overwrites identity, whose PublicKey then aliases row.
 func (t *identityTable) fillMessage(identity *apiv1.Identity, id uint32, page *identityPage, row *identityRow) {
+	times := t.blockTimes.Get(id)
 	*identity = apiv1.Identity{
 		Id: id, Name: page.readName(row), Attributes: t.attributes.findAttributes(row.attributeSet),
 		Admin: trueOrNil(row.has(flagAdmin)), Blocked: trueOrNil(row.has(flagBlocked)),
-		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex, UnblockedMs: t.unblockTimes.Get(id),
+		Staff: t.staff.Get(id), SelfEnrolled: row.has(flagSelfEnrolled), KeyIndex: row.keyIndex,
+		UnblockedMs: times.unblockedMs, BlockedMs: times.blockedMs, MappedRole: row.readRole(mappedRoleShift),
+	}
+	if role := row.readRole(roleShift); role != apiv1.Role_ROLE_UNSPECIFIED {
+		identity.Role = role.Enum()
 	}
 	if row.has(flagEnrolled) {
 		identity.PublicKey = row.publicKey[:]
@@ -193,7 +216,7 @@ func encodeFlags(identity *apiv1.Identity) (flags identityFlags) {
 			flags |= 1 << bit
 		}
 	}
-	return flags
+	return flags | identityFlags(identity.GetRole())<<roleShift | identityFlags(identity.MappedRole)<<mappedRoleShift
 }
 
 func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
@@ -209,8 +232,9 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 		next.attributeSet = t.attributes.acquire(owner, identity.Attributes)
 		t.attributes.release(owner, previous.attributeSet)
 	}
+	times := blockTimes{identity.BlockedMs, identity.UnblockedMs}
 	isNew := previous.nameLength == 0
-	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.unblockTimes.Get(identity.Id) == identity.UnblockedMs {
+	if !isNew && next == previous && t.staff.Get(identity.Id).EqualVT(identity.Staff) && t.blockTimes.Get(identity.Id) == times {
 		return false
 	}
 	page := t.pages.Edit(owner, identity.Id)
@@ -220,7 +244,7 @@ func (t *identityTable) putBody(owner persistent.Owner, body Body) bool {
 	}
 	t.replaceRow(&page.rows[identity.Id%persistent.PageSize], next)
 	t.staff.Set(owner, identity.Id, identity.Staff)
-	t.unblockTimes.Set(owner, identity.Id, identity.UnblockedMs)
+	t.blockTimes.Set(owner, identity.Id, times)
 	if isNew {
 		t.names.Insert(owner, identity.Name, identity.Id, t.findName)
 		t.rowCount++
@@ -240,7 +264,7 @@ func (t *identityTable) replaceRow(row *identityRow, next identityRow) {
 func (t *identityTable) remove(owner persistent.Owner, id uint32) {
 	t.names.Delete(owner, t.findName(id), t.findName)
 	t.staff.Set(owner, id, nil)
-	t.unblockTimes.Set(owner, id, 0)
+	t.blockTimes.Set(owner, id, blockTimes{})
 	page := t.pages.Edit(owner, id)
 	row := &page.rows[id%persistent.PageSize]
 	t.attributes.release(owner, row.attributeSet)

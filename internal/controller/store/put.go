@@ -103,13 +103,16 @@ func (e *edit) putObject(object *apiv1.Object) error {
 		body.Id, body.Name = id, name
 		err = e.mergeSettings(body)
 	case *apiv1.EnrollmentToken:
-		body.Id, body.Name, body.RedeemedKey = id, name, e.tokens.rows.Get(id).GetRedeemedKey()
-		body.TargetId, err = e.resolveName(body.TargetKind, body.Target)
+		body.Id, body.Name = id, name
+		err = e.mergeEnrollmentToken(body)
 	case *apiv1.EnrollmentKey:
 		body.Id = id
 		err = e.mergeEnrollmentKey(body)
 	case *apiv1.OidcProvider:
 		body.Id, body.Attributes = id, sortUnique(body.Attributes)
+		if stored := e.providers.rows.Get(id); body.Jwks == "" && body.Issuer == stored.GetIssuer() {
+			body.Jwks = stored.Jwks
+		}
 	}
 	if err != nil {
 		return err
@@ -140,8 +143,9 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 		stored = &apiv1.Identity{}
 	}
 	// The holder of an enrollment key chooses its own name, and could take one that an administrator defines later.
-	if stored.SelfEnrolled && stored.Staff == nil && !stored.GetAdmin() && identity.GetAdmin() && len(identity.PublicKey) == 0 {
-		return newInvalid("an enrollment key created this identity; to make it an admin, delete it first or give its public_key")
+	gainsRights := !stored.GetAdmin() && identity.GetAdmin() || stored.Role == nil && identity.GetRole() != apiv1.Role_ROLE_UNSPECIFIED
+	if stored.SelfEnrolled && stored.Staff == nil && gainsRights && len(identity.PublicKey) == 0 {
+		return newInvalid("an enrollment key created this identity; to make it an admin or give it a role, delete it first or give its public_key")
 	}
 	if identity.Staff != nil && stored.Staff != nil && !identity.Staff.EqualVT(stored.Staff) {
 		return newInvalid("staff cannot change from subject %q of provider %q; delete the identity first", stored.Staff.Subject, stored.Staff.Provider)
@@ -149,8 +153,10 @@ func (e *edit) mergeIdentity(identity *apiv1.Identity) error {
 	identity.Attributes = sortUnique(identity.Attributes)
 	identity.Admin, identity.Blocked = cmp.Or(identity.Admin, stored.Admin), cmp.Or(identity.Blocked, stored.Blocked)
 	identity.Staff, identity.SelfEnrolled = cmp.Or(identity.Staff, stored.Staff), stored.SelfEnrolled
-	if identity.UnblockedMs = stored.UnblockedMs; stored.GetBlocked() && !identity.GetBlocked() {
-		identity.UnblockedMs = e.transaction.TimeMs
+	identity.Role, identity.MappedRole = cmp.Or(identity.Role, stored.Role), stored.MappedRole
+	identity.BlockedMs, identity.UnblockedMs = stored.BlockedMs, stored.UnblockedMs
+	if stored.GetBlocked() && !identity.GetBlocked() {
+		e.liftBlock(identity)
 	}
 	publicKey := keepIfEmpty(identity.PublicKey, stored.PublicKey)
 	identity.PublicKey, identity.KeyIndex = stored.PublicKey, stored.KeyIndex
@@ -219,5 +225,6 @@ func (e *edit) mergeEnrollmentKey(key *apiv1.EnrollmentKey) error {
 		}
 		key.UseCount = stored.UseCount
 	}
+	key.Creator = e.readCreator()
 	return nil
 }

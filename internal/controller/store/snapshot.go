@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -46,10 +48,17 @@ type Snapshot struct {
 	rules policy.Index
 	// catalog is shared by the snapshots that have the same services and policies.
 	catalog *policy.Catalog
+	// identityTokens and routerTokens map a target's ID to that of its token that has
+	// a creator, of which there is at most one. An entry may outlive its token.
+	identityTokens, routerTokens persistent.Vector[uint32]
+	// unknownKeys is shared by the snapshots that have the same providers. It is not replicated.
+	unknownKeys *oidc.UnknownKeys
 }
 
 // Empty returns the snapshot at index 0.
-func Empty() *Snapshot { return &Snapshot{catalog: policy.NewCatalog()} }
+func Empty() *Snapshot {
+	return &Snapshot{catalog: policy.NewCatalog(), unknownKeys: &oidc.UnknownKeys{}}
+}
 
 // findTable requires a known kind.
 func (s *Snapshot) findTable(kind apiv1.Kind) objectTable {

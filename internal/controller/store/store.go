@@ -57,12 +57,15 @@ func (s *Store) Apply(index uint64, clusterTime time.Time, command []byte) ([]by
 	if err := decodeMessage(command, transaction); err != nil {
 		return nil, err
 	}
+	if transaction.Revision > currentRevision {
+		return nil, fmt.Errorf("the command has revision=%d, expected at most %d", transaction.Revision, currentRevision)
+	}
 	transaction.TimeMs = clusterTime.UnixMilli()
 	owner := s.unsharedOwner
 	if !s.working.canApplyInPlace(transaction) {
 		owner = persistent.NewOwner()
 	}
-	finished, err := s.working.runTransaction(owner, index, transaction)
+	finished, err := s.working.runTransaction(owner, index, transaction, transaction.Revision)
 	if err != nil {
 		return nil, err
 	}
@@ -126,10 +129,13 @@ func (s *Snapshot) ControllerInfos() (infos []*wirev1.ControllerInfo) {
 
 // EncodeCommand validates what it can without state and returns the input of Apply.
 func EncodeCommand(transaction *apiv1.Transaction) ([]byte, error) {
-	if err := cmp.Or(Validate(transaction), validateKeySets(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
+	if err := cmp.Or(Validate(transaction), validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
-	return encodeMessage(transaction), nil
+	// Concatenated messages merge, so this sets the revision without modifying transaction.
+	revision := &apiv1.Transaction{Revision: currentRevision}
+	command := append(make([]byte, 0, 1+transaction.SizeVT()+revision.SizeVT()), commandFormat)
+	return appendMessage(appendMessage(command, transaction, transaction.SizeVT()), revision, revision.SizeVT()), nil
 }
 
 // DecodeResult decodes the output of Apply.

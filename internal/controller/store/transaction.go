@@ -9,6 +9,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -21,6 +22,14 @@ const (
 	otherIDsPerEpoch    = 1 << 20
 )
 
+// Revisions of the rules that change the outcome of a transaction which an earlier release could log.
+const (
+	// revisionTrackedAuthority records the creators of enrollment secrets and the times
+	// of blocks, extends blocks to a staff subject, and refuses an actor that unblocks itself.
+	revisionTrackedAuthority = 1
+	currentRevision          = revisionTrackedAuthority
+)
+
 // edit is a transaction in progress. Its embedded Snapshot is private until it succeeds.
 type edit struct {
 	*Snapshot
@@ -28,6 +37,7 @@ type edit struct {
 	// base is the state before the transaction, in the transaction's cluster epoch.
 	base        *Snapshot
 	transaction *apiv1.Transaction
+	revision    uint32
 	result      *apiv1.TransactionResult
 	// touched may repeat an object.
 	touched []objectID
@@ -60,7 +70,7 @@ func (s *Snapshot) advance(index uint64) *Snapshot {
 // Apply returns the state after transaction, at index. It modifies neither s nor
 // transaction. Errors are *apierror.Error.
 func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapshot, *apiv1.TransactionResult, error) {
-	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction)
+	finished, err := s.runTransaction(persistent.NewOwner(), index, transaction, currentRevision)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -69,10 +79,10 @@ func (s *Snapshot) Apply(index uint64, transaction *apiv1.Transaction) (*Snapsho
 
 // DryRun returns the result that transaction would have, with its Changes.
 func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionResult, error) {
-	if err := cmp.Or(validateKeySets(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
+	if err := cmp.Or(validateProviders(transaction), validateAddressSyntax(transaction.Puts)); err != nil {
 		return nil, err
 	}
-	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction)
+	finished, err := s.runTransaction(persistent.NewOwner(), s.index+1, transaction, currentRevision)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +101,7 @@ func (s *Snapshot) DryRun(transaction *apiv1.Transaction) (*apiv1.TransactionRes
 	return finished.result, nil
 }
 
-// canApplyInPlace reports whether transaction only creates one identity. Every
+// canApplyInPlace reports whether transaction only creates one identity that is not staff. Every
 // refusal of it precedes its first modification, and it revokes nothing, so it
 // needs no intact earlier state.
 func (s *Snapshot) canApplyInPlace(transaction *apiv1.Transaction) bool {
@@ -99,37 +109,29 @@ func (s *Snapshot) canApplyInPlace(transaction *apiv1.Transaction) bool {
 		return false
 	}
 	identity := transaction.Puts[0].GetIdentity()
-	return identity != nil && s.identities.findID(identity.Name) == 0
+	return identity != nil && identity.Staff == nil && s.identities.findID(identity.Name) == 0
 }
 
 // runTransaction modifies the nodes of s that owner owns. Unless canApplyInPlace holds, owner must be new.
-func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transaction *apiv1.Transaction) (*edit, error) {
+func (s *Snapshot) runTransaction(owner persistent.Owner, index uint64, transaction *apiv1.Transaction, revision uint32) (*edit, error) {
 	if err := Validate(transaction); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.checkActor(transaction), s.checkExpectedIndex(transaction.ExpectedIndex)); err != nil {
+	if err := cmp.Or(s.checkActor(transaction, revision), s.checkExpectedIndex(transaction.ExpectedIndex)); err != nil {
 		return nil, err
 	}
 	base := s
 	if index>>epochShift > s.index>>epochShift {
 		base = s.advance(index)
 	}
-	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, result: &apiv1.TransactionResult{}}
-	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.revokeIssuers, e.checkInvariants, e.checkAssertions} {
+	e := &edit{Snapshot: base.advance(index), owner: owner, base: base, transaction: transaction, revision: revision, result: &apiv1.TransactionResult{}}
+	for _, step := range []func() error{e.applyDeletes, e.applyPuts, e.applyUpdates, e.extendBlocksToSubjects, e.revokeIssuers, e.checkInvariants, e.checkAssertions} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
 	e.recordChanges()
 	return e, nil
-}
-
-func (s *Snapshot) checkActor(transaction *apiv1.Transaction) error {
-	actor, _ := s.identities.findIdentity(transaction.ActorId)
-	if transaction.ActorId == 0 || actor.Admin && !actor.Blocked && actor.HasKey(transaction.ActorKey) {
-		return nil
-	}
-	return apierror.New(apierror.PermissionDenied, "identity id=%d is not an unblocked admin with the presented key", transaction.ActorId)
 }
 
 func (s *Snapshot) checkExpectedIndex(expectedIndex uint64) error {
@@ -189,6 +191,9 @@ func (e *edit) recordChanges() {
 		e.catalog = e.catalog.Update(e.services.rows)
 		e.viewVersion = e.index
 	}
+	if e.versions[apiv1.Kind_KIND_OIDC_PROVIDER] == e.index {
+		e.unknownKeys = &oidc.UnknownKeys{}
+	}
 	e.recordRevocations()
 }
 
@@ -202,6 +207,9 @@ func (s *Snapshot) storeBody(owner persistent.Owner, kind apiv1.Kind, body Body)
 		}
 		s.rules.Remove(owner, rule.ID)
 		s.rules.Add(owner, rule)
+	}
+	if token, isToken := body.(*apiv1.EnrollmentToken); isToken && token.Creator != nil {
+		s.selectTokenIndex(token.TargetKind).Set(owner, token.TargetId, token.Id)
 	}
 	return isChanged, nil
 }

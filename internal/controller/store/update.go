@@ -23,25 +23,16 @@ func (e *edit) applyUpdates() error {
 			err = e.enroll(body.Enroll)
 		case *apiv1.Update_EnrollStaff:
 			err = e.enrollStaff(body.EnrollStaff)
+		case *apiv1.Update_SetMappedRole:
+			err = e.setMappedRole(body.SetMappedRole)
+		case *apiv1.Update_SetProviderKeys:
+			err = e.setProviderKeys(body.SetProviderKeys)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (e *edit) setBlocked(flag *apiv1.SetFlag) error {
-	identity := e.identities.findMessage(e.identities.findID(flag.Name))
-	if identity == nil || flag.Id != 0 && flag.Id != identity.Id {
-		return newNotFound(apiv1.Kind_KIND_IDENTITY, flag.Name)
-	}
-	if !flag.Value {
-		identity.Blocked, identity.UnblockedMs = nil, e.transaction.TimeMs
-	} else if flag.DecidedMs == 0 || identity.UnblockedMs < flag.DecidedMs {
-		identity.Blocked = new(true)
-	}
-	return e.write(apiv1.Kind_KIND_IDENTITY, identity)
 }
 
 func (e *edit) setDraining(flag *apiv1.SetFlag) error {
@@ -69,7 +60,7 @@ func (e *edit) enroll(request *apiv1.Enroll) error {
 	token, key := e.EnrollmentToken(request.SecretHash), e.EnrollmentKey(request.SecretHash)
 	switch expiryMs := cmp.Or(token.GetExpiryMs(), key.GetExpiryMs()); {
 	case token == nil && key == nil:
-		return apierror.New(apierror.Unauthenticated, "the enrollment token is unknown or expired")
+		return apierror.New(apierror.Unauthenticated, "the enrollment token is unknown or expired, or a newer token for its target replaced it")
 	case e.transaction.TimeMs >= expiryMs:
 		return apierror.New(apierror.Unauthenticated, "the enrollment token expired: expiry_ms=%d time_ms=%d", expiryMs, e.transaction.TimeMs)
 	case token != nil:
@@ -83,10 +74,13 @@ func (e *edit) redeemToken(token *apiv1.EnrollmentToken, request *apiv1.Enroll) 
 	if target == nil {
 		return apierror.New(apierror.Unauthenticated, "the enrollment token's %s was deleted", KindName(token.TargetKind))
 	}
-	currentKey := keepIfEmpty(target.GetIdentity().GetPublicKey(), target.GetRouter().GetPublicKey())
+	currentKey := readPublicKey(target)
 	isRetry := slices.Equal(token.RedeemedKey, request.PublicKey) && slices.Equal(currentKey, request.PublicKey)
 	if len(token.RedeemedKey) > 0 && !isRetry {
 		return apierror.New(apierror.Unauthenticated, "the enrollment token was already used")
+	}
+	if err := e.checkTokenAuthority(token, currentKey); err != nil && !isRetry {
+		return err
 	}
 	token.RedeemedKey = request.PublicKey
 	if err := e.write(apiv1.Kind_KIND_ENROLLMENT_TOKEN, token); err != nil {
@@ -109,14 +103,16 @@ func (e *edit) redeemKey(key *apiv1.EnrollmentKey, request *apiv1.Enroll) (err e
 		return err
 	}
 	identity := e.identities.findMessage(e.identities.findID(request.Name))
-	isInScope := identity != nil && !identity.GetAdmin() && identity.Staff == nil && policy.ContainsAll(identity.Attributes, key.Attributes)
+	isInScope := identity != nil && !identity.GetAdmin() && identity.Role == nil && identity.Staff == nil && policy.ContainsAll(identity.Attributes, key.Attributes)
 	switch {
 	case isInScope && slices.Equal(identity.PublicKey, request.PublicKey):
 		return e.enrollIdentity(identity, request.PublicKey)
+	case key.Creator != nil && e.ResolvePermission(key.Creator) < PermissionAdminister:
+		return apierror.New(apierror.Unauthenticated, "enrollment key %q is void: its creator, identity id=%d, is no longer an admin with the same key", key.Name, key.Creator.Id)
 	case key.MaxUses != 0 && key.UseCount >= key.MaxUses:
 		return apierror.New(apierror.Unauthenticated, "enrollment key %q reached max_uses=%d", key.Name, key.MaxUses)
 	case key.ClaimExisting && (!isInScope || len(identity.PublicKey) > 0):
-		return apierror.New(apierror.PermissionDenied, "enrollment key %q cannot claim identity %q: it must exist, have all of the key's attributes, have no key yet, and be neither admin nor staff",
+		return apierror.New(apierror.PermissionDenied, "enrollment key %q cannot claim identity %q: it must exist, have all of the key's attributes, have no key or role, and be neither admin nor staff",
 			key.Name, request.Name)
 	case !key.ClaimExisting && identity != nil:
 		return apierror.New(apierror.Conflict, "identity %q already exists", request.Name)
@@ -137,6 +133,9 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 	if err != nil {
 		return err
 	}
+	if blocked, found := e.findBlockedIdentity(request.Staff); found && e.revision >= revisionTrackedAuthority {
+		return apierror.New(apierror.PermissionDenied, "identity %q of the same subject is blocked", blocked.Name)
+	}
 	identity := e.identities.findMessage(e.identities.findID(request.Name))
 	switch {
 	case identity == nil:
@@ -149,6 +148,7 @@ func (e *edit) enrollStaff(request *apiv1.EnrollStaff) error {
 	case identity.SelfEnrolled:
 		identity.Attributes = sortUnique(request.Attributes)
 	}
+	identity.MappedRole = request.MappedRole
 	return e.enrollIdentity(identity, request.PublicKey)
 }
 

@@ -94,7 +94,8 @@ func ValidateObject(object *apiv1.Object) error {
 func validateBody(body Body) error {
 	switch body := body.(type) {
 	case *apiv1.Identity:
-		err := cmp.Or(ValidateName("name", body.Name), validateAttributes(body.Attributes), validateOptionalKey("public_key", body.PublicKey))
+		err := cmp.Or(ValidateName("name", body.Name), validateAttributes(body.Attributes), validateOptionalKey("public_key", body.PublicKey),
+			validateRole(body.GetRole()), validateRole(body.MappedRole))
 		if err == nil && body.Staff != nil {
 			return validateStaff(body.Staff)
 		}
@@ -163,18 +164,6 @@ func validateSigningKeys(keys []*apiv1.SigningKey) error {
 	return validateCount("signing_key_count", len(keys), maxSigningKeys)
 }
 
-func validateProvider(provider *apiv1.OidcProvider) error {
-	for _, mapping := range provider.Mappings {
-		if err := cmp.Or(validateText("mapping claim", mapping.GetClaim(), 1, maxTextLength), validateText("mapping value", mapping.GetValue(), 1, maxTextLength),
-			requireCondition(len(mapping.GetAttributes()) > 0, "a mapping has no attributes"), validateAttributes(mapping.GetAttributes())); err != nil {
-			return err
-		}
-	}
-	return cmp.Or(ValidateName("name", provider.Name), validateText("issuer", provider.Issuer, 1, maxTextLength),
-		validateText("audience", provider.Audience, 1, maxTextLength), validateText("jwks", provider.Jwks, 1, maxJWKSLength),
-		validateText("name_claim", provider.NameClaim, 0, maxTextLength), validateAttributes(provider.Attributes))
-}
-
 func validateGrant(value grant) error {
 	identitiesError := validateSelector("identities", value.GetIdentities())
 	switch value.GetAction() {
@@ -228,7 +217,13 @@ func validateUpdate(update *apiv1.Update) error {
 			validateKey("public_key", request.PublicKey), validateOptionalKey("exchange_key", request.ExchangeKey), validateOptionalName("name", request.Name))
 	case update.GetEnrollStaff() != nil:
 		request := update.GetEnrollStaff()
-		return cmp.Or(ValidateName("name", request.Name), validateStaff(request.Staff), validateAttributes(request.Attributes), validateKey("public_key", request.PublicKey))
+		return cmp.Or(ValidateName("name", request.Name), validateStaff(request.Staff), validateAttributes(request.Attributes), validateKey("public_key", request.PublicKey),
+			validateRole(request.MappedRole))
+	case update.GetSetMappedRole() != nil:
+		return validateRole(update.GetSetMappedRole().Role)
+	case update.GetSetProviderKeys() != nil:
+		request := update.GetSetProviderKeys()
+		return cmp.Or(ValidateName("provider", request.Provider), validateText("issuer", request.Issuer, 1, maxTextLength), validateText("jwks", request.Jwks, 1, maxJWKSLength))
 	}
 	return newInvalid("an update has no body")
 }

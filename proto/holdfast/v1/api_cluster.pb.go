@@ -23,133 +23,19 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type PendingBlocks struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The format version, which is 1.
-	Version       uint32          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Blocks        []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingBlocks) Reset() {
-	*x = PendingBlocks{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingBlocks) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingBlocks) ProtoMessage() {}
-
-func (x *PendingBlocks) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingBlocks.ProtoReflect.Descriptor instead.
-func (*PendingBlocks) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *PendingBlocks) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PendingBlocks) GetBlocks() []*PendingBlock {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-// PendingBlock is an emergency deny that is not known to be committed.
-type PendingBlock struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
-	Identity   string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
-	// Cluster time of the request, or 0 while that is unknown. Only a later
-	// unblock lifts the block.
-	DecidedMs     int64 `protobuf:"varint,3,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingBlock) Reset() {
-	*x = PendingBlock{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingBlock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingBlock) ProtoMessage() {}
-
-func (x *PendingBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingBlock.ProtoReflect.Descriptor instead.
-func (*PendingBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *PendingBlock) GetIdentityId() uint32 {
-	if x != nil {
-		return x.IdentityId
-	}
-	return 0
-}
-
-func (x *PendingBlock) GetIdentity() string {
-	if x != nil {
-		return x.Identity
-	}
-	return ""
-}
-
-func (x *PendingBlock) GetDecidedMs() int64 {
-	if x != nil {
-		return x.DecidedMs
-	}
-	return 0
-}
-
 type ShareBlocksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the blocks are on the receiver's disk.
-	Saved         bool `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved bool `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	// The receiver's other pending blocks.
+	Blocks        []*PendingBlock `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareBlocksResponse) Reset() {
 	*x = ShareBlocksResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -161,7 +47,7 @@ func (x *ShareBlocksResponse) String() string {
 func (*ShareBlocksResponse) ProtoMessage() {}
 
 func (x *ShareBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -174,7 +60,7 @@ func (x *ShareBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ShareBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ShareBlocksResponse) GetSaved() bool {
@@ -182,6 +68,13 @@ func (x *ShareBlocksResponse) GetSaved() bool {
 		return x.Saved
 	}
 	return false
+}
+
+func (x *ShareBlocksResponse) GetBlocks() []*PendingBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
 }
 
 type GetStatusRequest struct {
@@ -192,7 +85,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +97,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +110,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{1}
 }
 
 // ClusterStatus is one controller's view.
@@ -249,7 +142,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +154,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +167,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -388,7 +281,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +293,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +306,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lease) GetAgeMs() int64 {
@@ -460,7 +353,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +365,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +378,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemberStatus) GetId() uint32 {
@@ -582,7 +475,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +487,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +500,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferLeaderRequest) GetTarget() string {
@@ -626,7 +519,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +531,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +544,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -673,7 +566,7 @@ type RotateSigningKeyRequest struct {
 
 func (x *RotateSigningKeyRequest) Reset() {
 	*x = RotateSigningKeyRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +578,7 @@ func (x *RotateSigningKeyRequest) String() string {
 func (*RotateSigningKeyRequest) ProtoMessage() {}
 
 func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +591,7 @@ func (x *RotateSigningKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RotateSigningKeyRequest) GetController() string {
@@ -726,7 +619,7 @@ type RotateSigningKeyResponse struct {
 
 func (x *RotateSigningKeyResponse) Reset() {
 	*x = RotateSigningKeyResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +631,7 @@ func (x *RotateSigningKeyResponse) String() string {
 func (*RotateSigningKeyResponse) ProtoMessage() {}
 
 func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +644,7 @@ func (x *RotateSigningKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateSigningKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateSigningKeyResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RotateSigningKeyResponse) GetIndex() uint64 {
@@ -769,15 +662,17 @@ func (x *RotateSigningKeyResponse) GetKeyId() string {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// Streams only the section of pending blocks, which may precede another controller's backup.
+	BlocksOnly    bool `protobuf:"varint,2,opt,name=blocks_only,json=blocksOnly,proto3" json:"blocks_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +684,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +697,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupRequest) GetMinIndex() uint64 {
@@ -810,6 +705,13 @@ func (x *BackupRequest) GetMinIndex() uint64 {
 		return x.MinIndex
 	}
 	return 0
+}
+
+func (x *BackupRequest) GetBlocksOnly() bool {
+	if x != nil {
+		return x.BlocksOnly
+	}
+	return false
 }
 
 type BackupChunk struct {
@@ -821,7 +723,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +735,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +748,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -864,7 +766,7 @@ type WatchAuditRequest struct {
 
 func (x *WatchAuditRequest) Reset() {
 	*x = WatchAuditRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +778,7 @@ func (x *WatchAuditRequest) String() string {
 func (*WatchAuditRequest) ProtoMessage() {}
 
 func (x *WatchAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +791,7 @@ func (x *WatchAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchAuditRequest.ProtoReflect.Descriptor instead.
 func (*WatchAuditRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type AuditEvent struct {
@@ -914,7 +816,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +828,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +841,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -1016,7 +918,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +930,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +943,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverRequest) GetSurvivors() []string {
@@ -1084,7 +986,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +998,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1011,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoverResponse) GetClusterEpoch() uint64 {
@@ -1186,18 +1088,10 @@ var File_holdfast_v1_api_cluster_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\"\\\n" +
-	"\rPendingBlocks\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"j\n" +
-	"\fPendingBlock\x12\x1f\n" +
-	"\videntity_id\x18\x01 \x01(\rR\n" +
-	"identityId\x12\x1a\n" +
-	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x1d\n" +
-	"\n" +
-	"decided_ms\x18\x03 \x01(\x03R\tdecidedMs\"+\n" +
+	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x17holdfast/v1/block.proto\"^\n" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
-	"\x05saved\x18\x01 \x01(\bR\x05saved\"\x12\n" +
+	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
 	"\x10GetStatusRequest\"\xf2\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
@@ -1247,9 +1141,11 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x0frevoke_previous\x18\x02 \x01(\bR\x0erevokePrevious\"G\n" +
 	"\x18RotateSigningKeyResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x15\n" +
-	"\x06key_id\x18\x02 \x01(\tR\x05keyId\",\n" +
+	"\x06key_id\x18\x02 \x01(\tR\x05keyId\"M\n" +
 	"\rBackupRequest\x12\x1b\n" +
-	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"!\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1f\n" +
+	"\vblocks_only\x18\x02 \x01(\bR\n" +
+	"blocksOnly\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x13\n" +
 	"\x11WatchAuditRequest\"\xea\x01\n" +
@@ -1306,45 +1202,45 @@ func file_holdfast_v1_api_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_cluster_proto_rawDescData
 }
 
-var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_v1_api_cluster_proto_goTypes = []any{
-	(*PendingBlocks)(nil),            // 0: holdfast.v1.PendingBlocks
-	(*PendingBlock)(nil),             // 1: holdfast.v1.PendingBlock
-	(*ShareBlocksResponse)(nil),      // 2: holdfast.v1.ShareBlocksResponse
-	(*GetStatusRequest)(nil),         // 3: holdfast.v1.GetStatusRequest
-	(*ClusterStatus)(nil),            // 4: holdfast.v1.ClusterStatus
-	(*Lease)(nil),                    // 5: holdfast.v1.Lease
-	(*MemberStatus)(nil),             // 6: holdfast.v1.MemberStatus
-	(*TransferLeaderRequest)(nil),    // 7: holdfast.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 8: holdfast.v1.TransferLeaderResponse
-	(*RotateSigningKeyRequest)(nil),  // 9: holdfast.v1.RotateSigningKeyRequest
-	(*RotateSigningKeyResponse)(nil), // 10: holdfast.v1.RotateSigningKeyResponse
-	(*BackupRequest)(nil),            // 11: holdfast.v1.BackupRequest
-	(*BackupChunk)(nil),              // 12: holdfast.v1.BackupChunk
-	(*WatchAuditRequest)(nil),        // 13: holdfast.v1.WatchAuditRequest
-	(*AuditEvent)(nil),               // 14: holdfast.v1.AuditEvent
-	(*RecoverRequest)(nil),           // 15: holdfast.v1.RecoverRequest
-	(*RecoverResponse)(nil),          // 16: holdfast.v1.RecoverResponse
+	(*ShareBlocksResponse)(nil),      // 0: holdfast.v1.ShareBlocksResponse
+	(*GetStatusRequest)(nil),         // 1: holdfast.v1.GetStatusRequest
+	(*ClusterStatus)(nil),            // 2: holdfast.v1.ClusterStatus
+	(*Lease)(nil),                    // 3: holdfast.v1.Lease
+	(*MemberStatus)(nil),             // 4: holdfast.v1.MemberStatus
+	(*TransferLeaderRequest)(nil),    // 5: holdfast.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 6: holdfast.v1.TransferLeaderResponse
+	(*RotateSigningKeyRequest)(nil),  // 7: holdfast.v1.RotateSigningKeyRequest
+	(*RotateSigningKeyResponse)(nil), // 8: holdfast.v1.RotateSigningKeyResponse
+	(*BackupRequest)(nil),            // 9: holdfast.v1.BackupRequest
+	(*BackupChunk)(nil),              // 10: holdfast.v1.BackupChunk
+	(*WatchAuditRequest)(nil),        // 11: holdfast.v1.WatchAuditRequest
+	(*AuditEvent)(nil),               // 12: holdfast.v1.AuditEvent
+	(*RecoverRequest)(nil),           // 13: holdfast.v1.RecoverRequest
+	(*RecoverResponse)(nil),          // 14: holdfast.v1.RecoverResponse
+	(*PendingBlock)(nil),             // 15: holdfast.v1.PendingBlock
+	(*PendingBlocks)(nil),            // 16: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
-	1,  // 0: holdfast.v1.PendingBlocks.blocks:type_name -> holdfast.v1.PendingBlock
-	5,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
-	6,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
-	5,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	3,  // 4: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	7,  // 5: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	9,  // 6: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	11, // 7: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	13, // 8: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	15, // 9: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	0,  // 10: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	4,  // 11: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	8,  // 12: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	10, // 13: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	12, // 14: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	14, // 15: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	16, // 16: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	2,  // 17: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	15, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
+	3,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
+	4,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
+	3,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
+	1,  // 4: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	5,  // 5: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	7,  // 6: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	9,  // 7: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	11, // 8: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	13, // 9: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	16, // 10: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 11: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	6,  // 12: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	8,  // 13: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	10, // 14: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	12, // 15: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	14, // 16: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	0,  // 17: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
 	11, // [11:18] is the sub-list for method output_type
 	4,  // [4:11] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -1357,13 +1253,14 @@ func file_holdfast_v1_api_cluster_proto_init() {
 	if File_holdfast_v1_api_cluster_proto != nil {
 		return
 	}
+	file_holdfast_v1_block_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_cluster_proto_rawDesc), len(file_holdfast_v1_api_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -629,8 +629,10 @@ type EnrollmentGrant struct {
 	RootFingerprints [][]byte `protobuf:"bytes,2,rep,name=root_fingerprints,json=rootFingerprints,proto3" json:"root_fingerprints,omitempty"`
 	Controllers      []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	OidcProvider     string   `protobuf:"bytes,4,opt,name=oidc_provider,json=oidcProvider,proto3" json:"oidc_provider,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with oidc_provider.
+	OidcClient    *OidcClient `protobuf:"bytes,5,opt,name=oidc_client,json=oidcClient,proto3" json:"oidc_client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollmentGrant) Reset() {
@@ -689,6 +691,13 @@ func (x *EnrollmentGrant) GetOidcProvider() string {
 		return x.OidcProvider
 	}
 	return ""
+}
+
+func (x *EnrollmentGrant) GetOidcClient() *OidcClient {
+	if x != nil {
+		return x.OidcClient
+	}
+	return nil
 }
 
 type ExplainRequest struct {
@@ -955,7 +964,11 @@ type BlockResponse struct {
 	Controllers []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	// Those of controllers whose disk has not stored the block, so that it would
 	// not survive their restart by itself.
-	Unsaved       []string `protobuf:"bytes,4,rep,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved []string `protobuf:"bytes,4,rep,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// Whether the block is committed, and a controller in a second region has applied it.
+	RegionDurable bool `protobuf:"varint,5,opt,name=region_durable,json=regionDurable,proto3" json:"region_durable,omitempty"`
+	// The identity and, for staff, the other identities of its subject.
+	Identities    []string `protobuf:"bytes,6,rep,name=identities,proto3" json:"identities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,11 +1031,25 @@ func (x *BlockResponse) GetUnsaved() []string {
 	return nil
 }
 
+func (x *BlockResponse) GetRegionDurable() bool {
+	if x != nil {
+		return x.RegionDurable
+	}
+	return false
+}
+
+func (x *BlockResponse) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
 var File_holdfast_v1_api_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
+	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
 	"\fApplyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
@@ -1063,12 +1090,14 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregion_durable\x18\x03 \x01(\bR\rregionDurable\x12\x1b\n" +
-	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"\x9d\x01\n" +
+	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"\xd7\x01\n" +
 	"\x0fEnrollmentGrant\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12+\n" +
 	"\x11root_fingerprints\x18\x02 \x03(\fR\x10rootFingerprints\x12 \n" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12#\n" +
-	"\roidc_provider\x18\x04 \x01(\tR\foidcProvider\"c\n" +
+	"\roidc_provider\x18\x04 \x01(\tR\foidcProvider\x128\n" +
+	"\voidc_client\x18\x05 \x01(\v2\x17.holdfast.v1.OidcClientR\n" +
+	"oidcClient\"c\n" +
 	"\x0eExplainRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1b\n" +
@@ -1087,12 +1116,16 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\"*\n" +
 	"\fBlockRequest\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"\x7f\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xc6\x01\n" +
 	"\rBlockResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12 \n" +
 	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12\x18\n" +
-	"\aunsaved\x18\x04 \x03(\tR\aunsaved2\xce\x03\n" +
+	"\aunsaved\x18\x04 \x03(\tR\aunsaved\x12%\n" +
+	"\x0eregion_durable\x18\x05 \x01(\bR\rregionDurable\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x06 \x03(\tR\n" +
+	"identities2\xce\x03\n" +
 	"\rConfigService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12Y\n" +
 	"\x0eResolveRequest\x12\".holdfast.v1.ResolveRequestRequest\x1a#.holdfast.v1.ResolveRequestResponse\x12;\n" +
@@ -1136,6 +1169,7 @@ var file_holdfast_v1_api_config_proto_goTypes = []any{
 	(*Object)(nil),                   // 18: holdfast.v1.Object
 	(*Reference)(nil),                // 19: holdfast.v1.Reference
 	(*EnrollmentKey)(nil),            // 20: holdfast.v1.EnrollmentKey
+	(*OidcClient)(nil),               // 21: holdfast.v1.OidcClient
 }
 var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	14, // 0: holdfast.v1.ApplyRequest.transaction:type_name -> holdfast.v1.Transaction
@@ -1145,24 +1179,25 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	18, // 4: holdfast.v1.ListResponse.objects:type_name -> holdfast.v1.Object
 	19, // 5: holdfast.v1.CreateEnrollmentRequest.reference:type_name -> holdfast.v1.Reference
 	20, // 6: holdfast.v1.CreateEnrollmentRequest.key:type_name -> holdfast.v1.EnrollmentKey
-	11, // 7: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
-	0,  // 8: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
-	2,  // 9: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
-	4,  // 10: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	6,  // 11: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
-	9,  // 12: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
-	12, // 13: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	1,  // 14: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 15: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 16: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	7,  // 17: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 18: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	13, // 19: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	21, // 7: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
+	11, // 8: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
+	0,  // 9: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
+	2,  // 10: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
+	4,  // 11: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
+	6,  // 12: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
+	9,  // 13: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
+	12, // 14: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
+	1,  // 15: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 16: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 17: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	7,  // 18: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 19: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	13, // 20: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_config_proto_init() }
@@ -1170,6 +1205,7 @@ func file_holdfast_v1_api_config_proto_init() {
 	if File_holdfast_v1_api_config_proto != nil {
 		return
 	}
+	file_holdfast_v1_api_device_proto_init()
 	file_holdfast_v1_config_proto_init()
 	file_holdfast_v1_error_proto_init()
 	file_holdfast_v1_api_config_proto_msgTypes[6].OneofWrappers = []any{

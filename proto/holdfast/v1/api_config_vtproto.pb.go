@@ -234,6 +234,7 @@ func (m *EnrollmentGrant) CloneVT() *EnrollmentGrant {
 	}
 	r := new(EnrollmentGrant)
 	r.OidcProvider = m.OidcProvider
+	r.OidcClient = m.OidcClient.CloneVT()
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +359,7 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 	r := new(BlockResponse)
 	r.Committed = m.Committed
 	r.Index = m.Index
+	r.RegionDurable = m.RegionDurable
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -367,6 +369,11 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Unsaved = tmpContainer
+	}
+	if rhs := m.Identities; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Identities = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -731,6 +738,9 @@ func (this *EnrollmentGrant) EqualVT(that *EnrollmentGrant) bool {
 	if this.OidcProvider != that.OidcProvider {
 		return false
 	}
+	if !this.OidcClient.EqualVT(that.OidcClient) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -890,6 +900,18 @@ func (this *BlockResponse) EqualVT(that *BlockResponse) bool {
 	}
 	for i, vx := range this.Unsaved {
 		vy := that.Unsaved[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RegionDurable != that.RegionDurable {
+		return false
+	}
+	if len(this.Identities) != len(that.Identities) {
+		return false
+	}
+	for i, vx := range this.Identities {
+		vy := that.Identities[i]
 		if vx != vy {
 			return false
 		}
@@ -1491,6 +1513,16 @@ func (m *EnrollmentGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OidcClient != nil {
+		size, err := m.OidcClient.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.OidcProvider) > 0 {
 		i -= len(m.OidcProvider)
 		copy(dAtA[i:], m.OidcProvider)
@@ -1791,6 +1823,25 @@ func (m *BlockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Identities) > 0 {
+		for iNdEx := len(m.Identities) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Identities[iNdEx])
+			copy(dAtA[i:], m.Identities[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Identities[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.RegionDurable {
+		i--
+		if m.RegionDurable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Unsaved) > 0 {
 		for iNdEx := len(m.Unsaved) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unsaved[iNdEx])
@@ -2078,6 +2129,10 @@ func (m *EnrollmentGrant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OidcClient != nil {
+		l = m.OidcClient.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2193,6 +2248,15 @@ func (m *BlockResponse) SizeVT() (n int) {
 	}
 	if len(m.Unsaved) > 0 {
 		for _, s := range m.Unsaved {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RegionDurable {
+		n += 2
+	}
+	if len(m.Identities) > 0 {
+		for _, s := range m.Identities {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -3682,6 +3746,42 @@ func (m *EnrollmentGrant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OidcProvider = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OidcClient", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OidcClient == nil {
+				m.OidcClient = &OidcClient{}
+			}
+			if err := m.OidcClient.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4435,6 +4535,58 @@ func (m *BlockResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Unsaved = append(m.Unsaved, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionDurable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RegionDurable = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identities", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Identities = append(m.Identities, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -23,6 +23,120 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetOidcClientRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LoginRequest.
+	MinIndex      uint64 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetOidcClientRequest) Reset() {
+	*x = GetOidcClientRequest{}
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetOidcClientRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetOidcClientRequest) ProtoMessage() {}
+
+func (x *GetOidcClientRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetOidcClientRequest.ProtoReflect.Descriptor instead.
+func (*GetOidcClientRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetOidcClientRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+// OidcClient holds the fields of an OidcProvider that the device flow needs.
+type OidcClient struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuer        string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	ClientSecret  string                 `protobuf:"bytes,3,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
+	Scopes        []string               `protobuf:"bytes,4,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OidcClient) Reset() {
+	*x = OidcClient{}
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OidcClient) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OidcClient) ProtoMessage() {}
+
+func (x *OidcClient) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OidcClient.ProtoReflect.Descriptor instead.
+func (*OidcClient) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OidcClient) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *OidcClient) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *OidcClient) GetClientSecret() string {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return ""
+}
+
+func (x *OidcClient) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
 type EnrollRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Secret []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -41,7 +155,7 @@ type EnrollRequest struct {
 
 func (x *EnrollRequest) Reset() {
 	*x = EnrollRequest{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[0]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +167,7 @@ func (x *EnrollRequest) String() string {
 func (*EnrollRequest) ProtoMessage() {}
 
 func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[0]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +180,7 @@ func (x *EnrollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollRequest.ProtoReflect.Descriptor instead.
 func (*EnrollRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{0}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EnrollRequest) GetSecret() []byte {
@@ -116,7 +230,7 @@ type EnrollResponse struct {
 
 func (x *EnrollResponse) Reset() {
 	*x = EnrollResponse{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[1]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +242,7 @@ func (x *EnrollResponse) String() string {
 func (*EnrollResponse) ProtoMessage() {}
 
 func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[1]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +255,7 @@ func (x *EnrollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollResponse.ProtoReflect.Descriptor instead.
 func (*EnrollResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EnrollResponse) GetIndex() uint64 {
@@ -178,7 +292,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[2]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +304,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[2]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +317,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LoginRequest) GetIdToken() string {
@@ -234,7 +348,7 @@ type LoginResponse struct {
 
 func (x *LoginResponse) Reset() {
 	*x = LoginResponse{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +360,7 @@ func (x *LoginResponse) String() string {
 func (*LoginResponse) ProtoMessage() {}
 
 func (x *LoginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +373,7 @@ func (x *LoginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginResponse.ProtoReflect.Descriptor instead.
 func (*LoginResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LoginResponse) GetToken() string {
@@ -302,7 +416,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +428,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +441,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListServicesRequest) GetMinIndex() uint64 {
@@ -362,7 +476,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +488,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +501,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListServicesResponse) GetIndex() uint64 {
@@ -414,7 +528,7 @@ type DialableService struct {
 
 func (x *DialableService) Reset() {
 	*x = DialableService{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +540,7 @@ func (x *DialableService) String() string {
 func (*DialableService) ProtoMessage() {}
 
 func (x *DialableService) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +553,7 @@ func (x *DialableService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialableService.ProtoReflect.Descriptor instead.
 func (*DialableService) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DialableService) GetName() string {
@@ -470,7 +584,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +596,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +609,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDirectoryRequest) GetRouters() []string {
@@ -538,7 +652,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +664,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +677,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Directory) GetIndex() uint64 {
@@ -618,7 +732,7 @@ type RouterAddress struct {
 
 func (x *RouterAddress) Reset() {
 	*x = RouterAddress{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +744,7 @@ func (x *RouterAddress) String() string {
 func (*RouterAddress) ProtoMessage() {}
 
 func (x *RouterAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +757,7 @@ func (x *RouterAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterAddress.ProtoReflect.Descriptor instead.
 func (*RouterAddress) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RouterAddress) GetName() string {
@@ -670,7 +784,7 @@ type RenewCertificateRequest struct {
 
 func (x *RenewCertificateRequest) Reset() {
 	*x = RenewCertificateRequest{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +796,7 @@ func (x *RenewCertificateRequest) String() string {
 func (*RenewCertificateRequest) ProtoMessage() {}
 
 func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +809,7 @@ func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RenewCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewCertificateRequest) GetMinIndex() uint64 {
@@ -716,7 +830,7 @@ type RenewCertificateResponse struct {
 
 func (x *RenewCertificateResponse) Reset() {
 	*x = RenewCertificateResponse{}
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +842,7 @@ func (x *RenewCertificateResponse) String() string {
 func (*RenewCertificateResponse) ProtoMessage() {}
 
 func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_device_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_device_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +855,7 @@ func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateResponse.ProtoReflect.Descriptor instead.
 func (*RenewCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_device_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenewCertificateResponse) GetChain() [][]byte {
@@ -762,7 +876,15 @@ var File_holdfast_v1_api_device_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\n" +
-	"\x1choldfast/v1/api_device.proto\x12\vholdfast.v1\"\x98\x01\n" +
+	"\x1choldfast/v1/api_device.proto\x12\vholdfast.v1\"3\n" +
+	"\x14GetOidcClientRequest\x12\x1b\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"~\n" +
+	"\n" +
+	"OidcClient\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12#\n" +
+	"\rclient_secret\x18\x03 \x01(\tR\fclientSecret\x12\x16\n" +
+	"\x06scopes\x18\x04 \x03(\tR\x06scopes\"\x98\x01\n" +
 	"\rEnrollRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x1d\n" +
 	"\n" +
@@ -817,13 +939,14 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"f\n" +
 	"\x18RenewCertificateResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x124\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x16.holdfast.v1.DirectoryR\tdirectory2\x92\x03\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x16.holdfast.v1.DirectoryR\tdirectory2\xdf\x03\n" +
 	"\rDeviceService\x12A\n" +
 	"\x06Enroll\x12\x1a.holdfast.v1.EnrollRequest\x1a\x1b.holdfast.v1.EnrollResponse\x12>\n" +
 	"\x05Login\x12\x19.holdfast.v1.LoginRequest\x1a\x1a.holdfast.v1.LoginResponse\x12S\n" +
 	"\fListServices\x12 .holdfast.v1.ListServicesRequest\x1a!.holdfast.v1.ListServicesResponse\x12H\n" +
 	"\fGetDirectory\x12 .holdfast.v1.GetDirectoryRequest\x1a\x16.holdfast.v1.Directory\x12_\n" +
-	"\x10RenewCertificate\x12$.holdfast.v1.RenewCertificateRequest\x1a%.holdfast.v1.RenewCertificateResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x10RenewCertificate\x12$.holdfast.v1.RenewCertificateRequest\x1a%.holdfast.v1.RenewCertificateResponse\x12K\n" +
+	"\rGetOidcClient\x12!.holdfast.v1.GetOidcClientRequest\x1a\x17.holdfast.v1.OidcClientB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_device_proto_rawDescOnce sync.Once
@@ -837,40 +960,44 @@ func file_holdfast_v1_api_device_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_device_proto_rawDescData
 }
 
-var file_holdfast_v1_api_device_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_holdfast_v1_api_device_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_v1_api_device_proto_goTypes = []any{
-	(*EnrollRequest)(nil),            // 0: holdfast.v1.EnrollRequest
-	(*EnrollResponse)(nil),           // 1: holdfast.v1.EnrollResponse
-	(*LoginRequest)(nil),             // 2: holdfast.v1.LoginRequest
-	(*LoginResponse)(nil),            // 3: holdfast.v1.LoginResponse
-	(*ListServicesRequest)(nil),      // 4: holdfast.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),     // 5: holdfast.v1.ListServicesResponse
-	(*DialableService)(nil),          // 6: holdfast.v1.DialableService
-	(*GetDirectoryRequest)(nil),      // 7: holdfast.v1.GetDirectoryRequest
-	(*Directory)(nil),                // 8: holdfast.v1.Directory
-	(*RouterAddress)(nil),            // 9: holdfast.v1.RouterAddress
-	(*RenewCertificateRequest)(nil),  // 10: holdfast.v1.RenewCertificateRequest
-	(*RenewCertificateResponse)(nil), // 11: holdfast.v1.RenewCertificateResponse
-	nil,                              // 12: holdfast.v1.Directory.RouterNamesEntry
+	(*GetOidcClientRequest)(nil),     // 0: holdfast.v1.GetOidcClientRequest
+	(*OidcClient)(nil),               // 1: holdfast.v1.OidcClient
+	(*EnrollRequest)(nil),            // 2: holdfast.v1.EnrollRequest
+	(*EnrollResponse)(nil),           // 3: holdfast.v1.EnrollResponse
+	(*LoginRequest)(nil),             // 4: holdfast.v1.LoginRequest
+	(*LoginResponse)(nil),            // 5: holdfast.v1.LoginResponse
+	(*ListServicesRequest)(nil),      // 6: holdfast.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),     // 7: holdfast.v1.ListServicesResponse
+	(*DialableService)(nil),          // 8: holdfast.v1.DialableService
+	(*GetDirectoryRequest)(nil),      // 9: holdfast.v1.GetDirectoryRequest
+	(*Directory)(nil),                // 10: holdfast.v1.Directory
+	(*RouterAddress)(nil),            // 11: holdfast.v1.RouterAddress
+	(*RenewCertificateRequest)(nil),  // 12: holdfast.v1.RenewCertificateRequest
+	(*RenewCertificateResponse)(nil), // 13: holdfast.v1.RenewCertificateResponse
+	nil,                              // 14: holdfast.v1.Directory.RouterNamesEntry
 }
 var file_holdfast_v1_api_device_proto_depIdxs = []int32{
-	8,  // 0: holdfast.v1.EnrollResponse.directory:type_name -> holdfast.v1.Directory
-	6,  // 1: holdfast.v1.ListServicesResponse.services:type_name -> holdfast.v1.DialableService
-	9,  // 2: holdfast.v1.Directory.routers:type_name -> holdfast.v1.RouterAddress
-	12, // 3: holdfast.v1.Directory.router_names:type_name -> holdfast.v1.Directory.RouterNamesEntry
-	8,  // 4: holdfast.v1.RenewCertificateResponse.directory:type_name -> holdfast.v1.Directory
-	0,  // 5: holdfast.v1.DeviceService.Enroll:input_type -> holdfast.v1.EnrollRequest
-	2,  // 6: holdfast.v1.DeviceService.Login:input_type -> holdfast.v1.LoginRequest
-	4,  // 7: holdfast.v1.DeviceService.ListServices:input_type -> holdfast.v1.ListServicesRequest
-	7,  // 8: holdfast.v1.DeviceService.GetDirectory:input_type -> holdfast.v1.GetDirectoryRequest
-	10, // 9: holdfast.v1.DeviceService.RenewCertificate:input_type -> holdfast.v1.RenewCertificateRequest
-	1,  // 10: holdfast.v1.DeviceService.Enroll:output_type -> holdfast.v1.EnrollResponse
-	3,  // 11: holdfast.v1.DeviceService.Login:output_type -> holdfast.v1.LoginResponse
-	5,  // 12: holdfast.v1.DeviceService.ListServices:output_type -> holdfast.v1.ListServicesResponse
-	8,  // 13: holdfast.v1.DeviceService.GetDirectory:output_type -> holdfast.v1.Directory
-	11, // 14: holdfast.v1.DeviceService.RenewCertificate:output_type -> holdfast.v1.RenewCertificateResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
+	10, // 0: holdfast.v1.EnrollResponse.directory:type_name -> holdfast.v1.Directory
+	8,  // 1: holdfast.v1.ListServicesResponse.services:type_name -> holdfast.v1.DialableService
+	11, // 2: holdfast.v1.Directory.routers:type_name -> holdfast.v1.RouterAddress
+	14, // 3: holdfast.v1.Directory.router_names:type_name -> holdfast.v1.Directory.RouterNamesEntry
+	10, // 4: holdfast.v1.RenewCertificateResponse.directory:type_name -> holdfast.v1.Directory
+	2,  // 5: holdfast.v1.DeviceService.Enroll:input_type -> holdfast.v1.EnrollRequest
+	4,  // 6: holdfast.v1.DeviceService.Login:input_type -> holdfast.v1.LoginRequest
+	6,  // 7: holdfast.v1.DeviceService.ListServices:input_type -> holdfast.v1.ListServicesRequest
+	9,  // 8: holdfast.v1.DeviceService.GetDirectory:input_type -> holdfast.v1.GetDirectoryRequest
+	12, // 9: holdfast.v1.DeviceService.RenewCertificate:input_type -> holdfast.v1.RenewCertificateRequest
+	0,  // 10: holdfast.v1.DeviceService.GetOidcClient:input_type -> holdfast.v1.GetOidcClientRequest
+	3,  // 11: holdfast.v1.DeviceService.Enroll:output_type -> holdfast.v1.EnrollResponse
+	5,  // 12: holdfast.v1.DeviceService.Login:output_type -> holdfast.v1.LoginResponse
+	7,  // 13: holdfast.v1.DeviceService.ListServices:output_type -> holdfast.v1.ListServicesResponse
+	10, // 14: holdfast.v1.DeviceService.GetDirectory:output_type -> holdfast.v1.Directory
+	13, // 15: holdfast.v1.DeviceService.RenewCertificate:output_type -> holdfast.v1.RenewCertificateResponse
+	1,  // 16: holdfast.v1.DeviceService.GetOidcClient:output_type -> holdfast.v1.OidcClient
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -887,7 +1014,7 @@ func file_holdfast_v1_api_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_device_proto_rawDesc), len(file_holdfast_v1_api_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -106,6 +106,58 @@ func (Kind) EnumDescriptor() ([]byte, []int) {
 	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{0}
 }
 
+// Role grants part of an admin's rights. Each value includes the lesser ones.
+type Role int32
+
+const (
+	Role_ROLE_UNSPECIFIED Role = 0
+	// Reads status, configuration, presence and audit events, and explains dials.
+	Role_ROLE_VIEWER Role = 1
+	// Also blocks, unblocks and enrolls identities that have no role.
+	Role_ROLE_HELPDESK Role = 2
+)
+
+// Enum value maps for Role.
+var (
+	Role_name = map[int32]string{
+		0: "ROLE_UNSPECIFIED",
+		1: "ROLE_VIEWER",
+		2: "ROLE_HELPDESK",
+	}
+	Role_value = map[string]int32{
+		"ROLE_UNSPECIFIED": 0,
+		"ROLE_VIEWER":      1,
+		"ROLE_HELPDESK":    2,
+	}
+)
+
+func (x Role) Enum() *Role {
+	p := new(Role)
+	*p = x
+	return p
+}
+
+func (x Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_v1_config_proto_enumTypes[1].Descriptor()
+}
+
+func (Role) Type() protoreflect.EnumType {
+	return &file_holdfast_v1_config_proto_enumTypes[1]
+}
+
+func (x Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Role.Descriptor instead.
+func (Role) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{1}
+}
+
 type Action int32
 
 const (
@@ -142,11 +194,11 @@ func (x Action) String() string {
 }
 
 func (Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_holdfast_v1_config_proto_enumTypes[1].Descriptor()
+	return file_holdfast_v1_config_proto_enumTypes[2].Descriptor()
 }
 
 func (Action) Type() protoreflect.EnumType {
-	return &file_holdfast_v1_config_proto_enumTypes[1]
+	return &file_holdfast_v1_config_proto_enumTypes[2]
 }
 
 func (x Action) Number() protoreflect.EnumNumber {
@@ -155,7 +207,7 @@ func (x Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Action.Descriptor instead.
 func (Action) EnumDescriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{1}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{2}
 }
 
 type Precedence int32
@@ -193,11 +245,11 @@ func (x Precedence) String() string {
 }
 
 func (Precedence) Descriptor() protoreflect.EnumDescriptor {
-	return file_holdfast_v1_config_proto_enumTypes[2].Descriptor()
+	return file_holdfast_v1_config_proto_enumTypes[3].Descriptor()
 }
 
 func (Precedence) Type() protoreflect.EnumType {
-	return &file_holdfast_v1_config_proto_enumTypes[2]
+	return &file_holdfast_v1_config_proto_enumTypes[3]
 }
 
 func (x Precedence) Number() protoreflect.EnumNumber {
@@ -206,7 +258,7 @@ func (x Precedence) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Precedence.Descriptor instead.
 func (Precedence) EnumDescriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{3}
 }
 
 // Object is one item of configuration. Each field number equals its Kind.
@@ -467,7 +519,7 @@ type Identity struct {
 	Id         uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Attributes []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	// A put that omits admin, blocked, public_key or staff keeps the stored value.
+	// A put that omits admin, role, blocked, public_key or staff keeps the stored value.
 	Admin   *bool `protobuf:"varint,4,opt,name=admin,proto3,oneof" json:"admin,omitempty"`
 	Blocked *bool `protobuf:"varint,5,opt,name=blocked,proto3,oneof" json:"blocked,omitempty"`
 	// Ed25519. Empty until enrollment.
@@ -480,7 +532,15 @@ type Identity struct {
 	KeyIndex uint64 `protobuf:"varint,9,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
 	// Output only: the cluster time of the last write that lifted a block, or of the
 	// last set_blocked with value false even if the identity was not blocked.
-	UnblockedMs   int64 `protobuf:"varint,10,opt,name=unblocked_ms,json=unblockedMs,proto3" json:"unblocked_ms,omitempty"`
+	UnblockedMs int64 `protobuf:"varint,10,opt,name=unblocked_ms,json=unblockedMs,proto3" json:"unblocked_ms,omitempty"`
+	// An admin has the rights of every role.
+	Role *Role `protobuf:"varint,11,opt,name=role,proto3,enum=holdfast.v1.Role,oneof" json:"role,omitempty"`
+	// Output only: the role that the provider's mappings granted this staff identity
+	// when it last enrolled or used the API. It grants nothing, and keeps a helpdesk
+	// from changing the identity.
+	MappedRole Role `protobuf:"varint,12,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
+	// Output only: the greatest decided_ms of a committed block, or 0 if the identity is not blocked.
+	BlockedMs     int64 `protobuf:"varint,13,opt,name=blocked_ms,json=blockedMs,proto3" json:"blocked_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +645,143 @@ func (x *Identity) GetUnblockedMs() int64 {
 	return 0
 }
 
+func (x *Identity) GetRole() Role {
+	if x != nil && x.Role != nil {
+		return *x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *Identity) GetMappedRole() Role {
+	if x != nil {
+		return x.MappedRole
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *Identity) GetBlockedMs() int64 {
+	if x != nil {
+		return x.BlockedMs
+	}
+	return 0
+}
+
+// Actor is the identity on whose authority a change is made.
+type Actor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The Ed25519 key that the identity presented.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// For staff, the claim of the ID token that a mapping turned into a role.
+	Claim         *Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Actor) Reset() {
+	*x = Actor{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Actor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Actor) ProtoMessage() {}
+
+func (x *Actor) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Actor.ProtoReflect.Descriptor instead.
+func (*Actor) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Actor) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Actor) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Actor) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// Claim holds if an ID token's claim equals value or is a list that contains it.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         string                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Claim) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
+func (x *Claim) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 type Staff struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of an OidcProvider.
@@ -596,7 +793,7 @@ type Staff struct {
 
 func (x *Staff) Reset() {
 	*x = Staff{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[2]
+	mi := &file_holdfast_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +805,7 @@ func (x *Staff) String() string {
 func (*Staff) ProtoMessage() {}
 
 func (x *Staff) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[2]
+	mi := &file_holdfast_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +818,7 @@ func (x *Staff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staff.ProtoReflect.Descriptor instead.
 func (*Staff) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Staff) GetProvider() string {
@@ -655,7 +852,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[3]
+	mi := &file_holdfast_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +864,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[3]
+	mi := &file_holdfast_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +877,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Service) GetId() uint32 {
@@ -742,7 +939,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[4]
+	mi := &file_holdfast_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +951,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[4]
+	mi := &file_holdfast_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +964,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Selector) GetNames() []string {
@@ -822,7 +1019,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[5]
+	mi := &file_holdfast_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1031,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[5]
+	mi := &file_holdfast_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1044,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Policy) GetId() uint32 {
@@ -914,7 +1111,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[6]
+	mi := &file_holdfast_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1123,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[6]
+	mi := &file_holdfast_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1136,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Router) GetId() uint32 {
@@ -1037,7 +1234,7 @@ type Terminator struct {
 
 func (x *Terminator) Reset() {
 	*x = Terminator{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[7]
+	mi := &file_holdfast_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1246,7 @@ func (x *Terminator) String() string {
 func (*Terminator) ProtoMessage() {}
 
 func (x *Terminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[7]
+	mi := &file_holdfast_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1259,7 @@ func (x *Terminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminator.ProtoReflect.Descriptor instead.
 func (*Terminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Terminator) GetId() uint32 {
@@ -1170,7 +1367,7 @@ type TerminatorRecord struct {
 
 func (x *TerminatorRecord) Reset() {
 	*x = TerminatorRecord{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[8]
+	mi := &file_holdfast_v1_config_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1379,7 @@ func (x *TerminatorRecord) String() string {
 func (*TerminatorRecord) ProtoMessage() {}
 
 func (x *TerminatorRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[8]
+	mi := &file_holdfast_v1_config_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1392,7 @@ func (x *TerminatorRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatorRecord.ProtoReflect.Descriptor instead.
 func (*TerminatorRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TerminatorRecord) GetId() uint32 {
@@ -1281,7 +1478,7 @@ type HostSettings struct {
 
 func (x *HostSettings) Reset() {
 	*x = HostSettings{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[9]
+	mi := &file_holdfast_v1_config_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1490,7 @@ func (x *HostSettings) String() string {
 func (*HostSettings) ProtoMessage() {}
 
 func (x *HostSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[9]
+	mi := &file_holdfast_v1_config_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1503,7 @@ func (x *HostSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSettings.ProtoReflect.Descriptor instead.
 func (*HostSettings) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostSettings) GetId() uint32 {
@@ -1395,7 +1592,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[10]
+	mi := &file_holdfast_v1_config_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1604,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[10]
+	mi := &file_holdfast_v1_config_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1617,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Controller) GetId() uint32 {
@@ -1499,7 +1696,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[11]
+	mi := &file_holdfast_v1_config_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1708,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[11]
+	mi := &file_holdfast_v1_config_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1721,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SigningKey) GetId() uint32 {
@@ -1565,7 +1762,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[12]
+	mi := &file_holdfast_v1_config_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1774,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[12]
+	mi := &file_holdfast_v1_config_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1787,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterSettings) GetClusterId() string {
@@ -1649,7 +1846,8 @@ func (x *ClusterSettings) GetRenewBeforeMs() int64 {
 	return 0
 }
 
-// EnrollmentToken sets the key of one existing identity or router, once.
+// EnrollmentToken sets the key of one existing identity or router, once. A newer
+// token for the same target replaces it.
 type EnrollmentToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1662,15 +1860,19 @@ type EnrollmentToken struct {
 	Target     string `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
 	ExpiryMs   int64  `protobuf:"varint,6,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// Output only.
-	TargetId      uint32 `protobuf:"varint,7,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
-	RedeemedKey   []byte `protobuf:"bytes,8,opt,name=redeemed_key,json=redeemedKey,proto3" json:"redeemed_key,omitempty"`
+	TargetId    uint32 `protobuf:"varint,7,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	RedeemedKey []byte `protobuf:"bytes,8,opt,name=redeemed_key,json=redeemedKey,proto3" json:"redeemed_key,omitempty"`
+	// Output only: the token works only while creator may still create it, and the
+	// target still has target_key. creator is absent in a token of v0.2.0.
+	Creator       *Actor `protobuf:"bytes,9,opt,name=creator,proto3" json:"creator,omitempty"`
+	TargetKey     []byte `protobuf:"bytes,10,opt,name=target_key,json=targetKey,proto3" json:"target_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollmentToken) Reset() {
 	*x = EnrollmentToken{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[13]
+	mi := &file_holdfast_v1_config_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1884,7 @@ func (x *EnrollmentToken) String() string {
 func (*EnrollmentToken) ProtoMessage() {}
 
 func (x *EnrollmentToken) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[13]
+	mi := &file_holdfast_v1_config_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1897,7 @@ func (x *EnrollmentToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentToken.ProtoReflect.Descriptor instead.
 func (*EnrollmentToken) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EnrollmentToken) GetId() uint32 {
@@ -1754,6 +1956,20 @@ func (x *EnrollmentToken) GetRedeemedKey() []byte {
 	return nil
 }
 
+func (x *EnrollmentToken) GetCreator() *Actor {
+	if x != nil {
+		return x.Creator
+	}
+	return nil
+}
+
+func (x *EnrollmentToken) GetTargetKey() []byte {
+	if x != nil {
+		return x.TargetKey
+	}
+	return nil
+}
+
 // EnrollmentKey enrolls any number of identities until it expires.
 type EnrollmentKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1767,17 +1983,19 @@ type EnrollmentKey struct {
 	// 0 means no limit.
 	MaxUses uint32 `protobuf:"varint,6,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
 	// If true the key creates nothing. It enrolls existing identities that have
-	// every one of its attributes, no public key, and no admin or staff role.
+	// every one of its attributes, no public key, and no role, and are neither admin nor staff.
 	ClaimExisting bool `protobuf:"varint,7,opt,name=claim_existing,json=claimExisting,proto3" json:"claim_existing,omitempty"`
 	// Output only.
-	UseCount      uint32 `protobuf:"varint,8,opt,name=use_count,json=useCount,proto3" json:"use_count,omitempty"`
+	UseCount uint32 `protobuf:"varint,8,opt,name=use_count,json=useCount,proto3" json:"use_count,omitempty"`
+	// Output only: the key works only while creator is an admin.
+	Creator       *Actor `protobuf:"bytes,9,opt,name=creator,proto3" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollmentKey) Reset() {
 	*x = EnrollmentKey{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[14]
+	mi := &file_holdfast_v1_config_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2007,7 @@ func (x *EnrollmentKey) String() string {
 func (*EnrollmentKey) ProtoMessage() {}
 
 func (x *EnrollmentKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[14]
+	mi := &file_holdfast_v1_config_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2020,7 @@ func (x *EnrollmentKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollmentKey.ProtoReflect.Descriptor instead.
 func (*EnrollmentKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EnrollmentKey) GetId() uint32 {
@@ -1861,6 +2079,13 @@ func (x *EnrollmentKey) GetUseCount() uint32 {
 	return 0
 }
 
+func (x *EnrollmentKey) GetCreator() *Actor {
+	if x != nil {
+		return x.Creator
+	}
+	return nil
+}
+
 type OidcProvider struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1868,20 +2093,28 @@ type OidcProvider struct {
 	Issuer string                 `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	// The client ID that an ID token must list in aud.
 	Audience string `protobuf:"bytes,4,opt,name=audience,proto3" json:"audience,omitempty"`
-	// The provider's public keys, as a JSON Web Key Set.
+	// The provider's public keys, as a JSON Web Key Set. A put that omits it keeps
+	// the stored keys, unless it changes issuer.
 	Jwks string `protobuf:"bytes,5,opt,name=jwks,proto3" json:"jwks,omitempty"`
 	// The claim that names an identity. The default is email.
 	NameClaim string `protobuf:"bytes,6,opt,name=name_claim,json=nameClaim,proto3" json:"name_claim,omitempty"`
 	// Given to every staff identity of this provider.
-	Attributes    []string        `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	Mappings      []*ClaimMapping `protobuf:"bytes,8,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	Attributes []string        `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	Mappings   []*ClaimMapping `protobuf:"bytes,8,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	// An ID token needs each of these claims. Entries for one claim are alternatives.
+	RequiredClaims []*Claim `protobuf:"bytes,9,rep,name=required_claims,json=requiredClaims,proto3" json:"required_claims,omitempty"`
+	// The scopes that the device flow requests. The default is openid, and those of
+	// email, profile, groups and offline_access that the provider supports.
+	Scopes []string `protobuf:"bytes,10,rep,name=scopes,proto3" json:"scopes,omitempty"`
+	// For a provider whose device flow demands one. Every staff device receives it.
+	ClientSecret  string `protobuf:"bytes,11,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OidcProvider) Reset() {
 	*x = OidcProvider{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[15]
+	mi := &file_holdfast_v1_config_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2126,7 @@ func (x *OidcProvider) String() string {
 func (*OidcProvider) ProtoMessage() {}
 
 func (x *OidcProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[15]
+	mi := &file_holdfast_v1_config_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2139,7 @@ func (x *OidcProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OidcProvider.ProtoReflect.Descriptor instead.
 func (*OidcProvider) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OidcProvider) GetId() uint32 {
@@ -1965,19 +2198,41 @@ func (x *OidcProvider) GetMappings() []*ClaimMapping {
 	return nil
 }
 
-// ClaimMapping grants attributes if a claim equals value or is a list that contains it.
+func (x *OidcProvider) GetRequiredClaims() []*Claim {
+	if x != nil {
+		return x.RequiredClaims
+	}
+	return nil
+}
+
+func (x *OidcProvider) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+func (x *OidcProvider) GetClientSecret() string {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return ""
+}
+
+// ClaimMapping grants attributes and a role if a claim equals value or is a list that contains it.
 type ClaimMapping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Claim         string                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Attributes    []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	Role          Role                   `protobuf:"varint,4,opt,name=role,proto3,enum=holdfast.v1.Role" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimMapping) Reset() {
 	*x = ClaimMapping{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	mi := &file_holdfast_v1_config_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2244,7 @@ func (x *ClaimMapping) String() string {
 func (*ClaimMapping) ProtoMessage() {}
 
 func (x *ClaimMapping) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[16]
+	mi := &file_holdfast_v1_config_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2257,7 @@ func (x *ClaimMapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimMapping.ProtoReflect.Descriptor instead.
 func (*ClaimMapping) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClaimMapping) GetClaim() string {
@@ -2026,6 +2281,13 @@ func (x *ClaimMapping) GetAttributes() []string {
 	return nil
 }
 
+func (x *ClaimMapping) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
 // Assertion is checked against the state that its transaction would produce,
 // for every selected pair. It is not stored.
 type Assertion struct {
@@ -2045,7 +2307,7 @@ type Assertion struct {
 
 func (x *Assertion) Reset() {
 	*x = Assertion{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[17]
+	mi := &file_holdfast_v1_config_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2319,7 @@ func (x *Assertion) String() string {
 func (*Assertion) ProtoMessage() {}
 
 func (x *Assertion) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[17]
+	mi := &file_holdfast_v1_config_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2332,7 @@ func (x *Assertion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assertion.ProtoReflect.Descriptor instead.
 func (*Assertion) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Assertion) GetName() string {
@@ -2132,7 +2394,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[18]
+	mi := &file_holdfast_v1_config_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2406,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[18]
+	mi := &file_holdfast_v1_config_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2419,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reference) GetKind() Kind {
@@ -2192,17 +2454,22 @@ type Transaction struct {
 	// Cluster time, against which enrollment tokens expire. In a replicated
 	// command the log entry's time replaces it.
 	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// If nonzero, PERMISSION_DENIED unless this identity is an unblocked admin
-	// with actor_key, because the controller that checked it may have been behind.
-	ActorId       uint32 `protobuf:"varint,8,opt,name=actor_id,json=actorId,proto3" json:"actor_id,omitempty"`
-	ActorKey      []byte `protobuf:"bytes,9,opt,name=actor_key,json=actorKey,proto3" json:"actor_key,omitempty"`
+	// The fields of the Actor, which the controller sets. If actor_id is nonzero,
+	// PERMISSION_DENIED unless the actor may make the transaction when the log
+	// applies it, because the controller that checked it may have been behind.
+	ActorId    uint32 `protobuf:"varint,8,opt,name=actor_id,json=actorId,proto3" json:"actor_id,omitempty"`
+	ActorKey   []byte `protobuf:"bytes,9,opt,name=actor_key,json=actorKey,proto3" json:"actor_key,omitempty"`
+	ActorClaim *Claim `protobuf:"bytes,10,opt,name=actor_claim,json=actorClaim,proto3" json:"actor_claim,omitempty"`
+	// The revision of the store's rules, which the controller sets. It is 0 in the
+	// log entries of v0.2.0, which must keep their outcomes when they are replayed.
+	Revision      uint32 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[19]
+	mi := &file_holdfast_v1_config_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2481,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[19]
+	mi := &file_holdfast_v1_config_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2494,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Transaction) GetPuts() []*Object {
@@ -2293,6 +2560,20 @@ func (x *Transaction) GetActorKey() []byte {
 	return nil
 }
 
+func (x *Transaction) GetActorClaim() *Claim {
+	if x != nil {
+		return x.ActorClaim
+	}
+	return nil
+}
+
+func (x *Transaction) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Update changes part of one object.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2303,6 +2584,8 @@ type Update struct {
 	//	*Update_SetSigningKeys
 	//	*Update_Enroll
 	//	*Update_EnrollStaff
+	//	*Update_SetMappedRole
+	//	*Update_SetProviderKeys
 	Body          isUpdate_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2310,7 +2593,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[20]
+	mi := &file_holdfast_v1_config_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2605,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[20]
+	mi := &file_holdfast_v1_config_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2618,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Update) GetBody() isUpdate_Body {
@@ -2390,6 +2673,24 @@ func (x *Update) GetEnrollStaff() *EnrollStaff {
 	return nil
 }
 
+func (x *Update) GetSetMappedRole() *SetMappedRole {
+	if x != nil {
+		if x, ok := x.Body.(*Update_SetMappedRole); ok {
+			return x.SetMappedRole
+		}
+	}
+	return nil
+}
+
+func (x *Update) GetSetProviderKeys() *SetProviderKeys {
+	if x != nil {
+		if x, ok := x.Body.(*Update_SetProviderKeys); ok {
+			return x.SetProviderKeys
+		}
+	}
+	return nil
+}
+
 type isUpdate_Body interface {
 	isUpdate_Body()
 }
@@ -2414,6 +2715,14 @@ type Update_EnrollStaff struct {
 	EnrollStaff *EnrollStaff `protobuf:"bytes,5,opt,name=enroll_staff,json=enrollStaff,proto3,oneof"`
 }
 
+type Update_SetMappedRole struct {
+	SetMappedRole *SetMappedRole `protobuf:"bytes,6,opt,name=set_mapped_role,json=setMappedRole,proto3,oneof"`
+}
+
+type Update_SetProviderKeys struct {
+	SetProviderKeys *SetProviderKeys `protobuf:"bytes,7,opt,name=set_provider_keys,json=setProviderKeys,proto3,oneof"`
+}
+
 func (*Update_SetBlocked) isUpdate_Body() {}
 
 func (*Update_SetDraining) isUpdate_Body() {}
@@ -2423,6 +2732,124 @@ func (*Update_SetSigningKeys) isUpdate_Body() {}
 func (*Update_Enroll) isUpdate_Body() {}
 
 func (*Update_EnrollStaff) isUpdate_Body() {}
+
+func (*Update_SetMappedRole) isUpdate_Body() {}
+
+func (*Update_SetProviderKeys) isUpdate_Body() {}
+
+type SetMappedRole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId    uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	Role          Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=holdfast.v1.Role" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMappedRole) Reset() {
+	*x = SetMappedRole{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMappedRole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMappedRole) ProtoMessage() {}
+
+func (x *SetMappedRole) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMappedRole.ProtoReflect.Descriptor instead.
+func (*SetMappedRole) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetMappedRole) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *SetMappedRole) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+// SetProviderKeys replaces the jwks of an OidcProvider.
+type SetProviderKeys struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	// CONFLICT unless the provider has this issuer, from which the keys came.
+	Issuer        string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Jwks          string `protobuf:"bytes,3,opt,name=jwks,proto3" json:"jwks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProviderKeys) Reset() {
+	*x = SetProviderKeys{}
+	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProviderKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProviderKeys) ProtoMessage() {}
+
+func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
+func (*SetProviderKeys) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetProviderKeys) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *SetProviderKeys) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *SetProviderKeys) GetJwks() string {
+	if x != nil {
+		return x.Jwks
+	}
+	return ""
+}
 
 type SetFlag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2439,7 +2866,7 @@ type SetFlag struct {
 
 func (x *SetFlag) Reset() {
 	*x = SetFlag{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[21]
+	mi := &file_holdfast_v1_config_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2878,7 @@ func (x *SetFlag) String() string {
 func (*SetFlag) ProtoMessage() {}
 
 func (x *SetFlag) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[21]
+	mi := &file_holdfast_v1_config_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2891,7 @@ func (x *SetFlag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFlag.ProtoReflect.Descriptor instead.
 func (*SetFlag) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetFlag) GetName() string {
@@ -2505,7 +2932,7 @@ type SetSigningKeys struct {
 
 func (x *SetSigningKeys) Reset() {
 	*x = SetSigningKeys{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[22]
+	mi := &file_holdfast_v1_config_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2944,7 @@ func (x *SetSigningKeys) String() string {
 func (*SetSigningKeys) ProtoMessage() {}
 
 func (x *SetSigningKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[22]
+	mi := &file_holdfast_v1_config_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2957,7 @@ func (x *SetSigningKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSigningKeys.ProtoReflect.Descriptor instead.
 func (*SetSigningKeys) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetSigningKeys) GetController() string {
@@ -2563,7 +2990,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	mi := &file_holdfast_v1_config_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +3002,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[23]
+	mi := &file_holdfast_v1_config_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +3015,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Enroll) GetSecretHash() []byte {
@@ -2627,13 +3054,14 @@ type EnrollStaff struct {
 	Staff         *Staff                 `protobuf:"bytes,2,opt,name=staff,proto3" json:"staff,omitempty"`
 	Attributes    []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,4,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	MappedRole    Role                   `protobuf:"varint,5,opt,name=mapped_role,json=mappedRole,proto3,enum=holdfast.v1.Role" json:"mapped_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EnrollStaff) Reset() {
 	*x = EnrollStaff{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	mi := &file_holdfast_v1_config_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +3073,7 @@ func (x *EnrollStaff) String() string {
 func (*EnrollStaff) ProtoMessage() {}
 
 func (x *EnrollStaff) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[24]
+	mi := &file_holdfast_v1_config_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +3086,7 @@ func (x *EnrollStaff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollStaff.ProtoReflect.Descriptor instead.
 func (*EnrollStaff) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EnrollStaff) GetName() string {
@@ -2689,6 +3117,13 @@ func (x *EnrollStaff) GetPublicKey() []byte {
 	return nil
 }
 
+func (x *EnrollStaff) GetMappedRole() Role {
+	if x != nil {
+		return x.MappedRole
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
 type TransactionResult struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	CreatedCount   uint32                 `protobuf:"varint,2,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
@@ -2706,7 +3141,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[25]
+	mi := &file_holdfast_v1_config_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +3153,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[25]
+	mi := &file_holdfast_v1_config_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +3166,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransactionResult) GetCreatedCount() uint32 {
@@ -2796,7 +3231,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[26]
+	mi := &file_holdfast_v1_config_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3243,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[26]
+	mi := &file_holdfast_v1_config_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3256,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Change) GetKind() Kind {
@@ -2867,7 +3302,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_holdfast_v1_config_proto_msgTypes[27]
+	mi := &file_holdfast_v1_config_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3314,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_config_proto_msgTypes[27]
+	mi := &file_holdfast_v1_config_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3327,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_v1_config_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotHeader) GetIndex() uint64 {
@@ -2954,7 +3389,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0eenrollment_key\x18\v \x01(\v2\x1a.holdfast.v1.EnrollmentKeyH\x00R\renrollmentKey\x12@\n" +
 	"\roidc_provider\x18\f \x01(\v2\x19.holdfast.v1.OidcProviderH\x00R\foidcProvider\x12\x16\n" +
 	"\x06source\x18\x0f \x01(\tR\x06sourceB\x06\n" +
-	"\x04body\"\xcc\x02\n" +
+	"\x04body\"\xd4\x03\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -2969,10 +3404,23 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\rself_enrolled\x18\b \x01(\bR\fselfEnrolled\x12\x1b\n" +
 	"\tkey_index\x18\t \x01(\x04R\bkeyIndex\x12!\n" +
 	"\funblocked_ms\x18\n" +
-	" \x01(\x03R\vunblockedMsB\b\n" +
+	" \x01(\x03R\vunblockedMs\x12*\n" +
+	"\x04role\x18\v \x01(\x0e2\x11.holdfast.v1.RoleH\x02R\x04role\x88\x01\x01\x122\n" +
+	"\vmapped_role\x18\f \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
+	"mappedRole\x12\x1d\n" +
+	"\n" +
+	"blocked_ms\x18\r \x01(\x03R\tblockedMsB\b\n" +
 	"\x06_adminB\n" +
 	"\n" +
-	"\b_blocked\"=\n" +
+	"\b_blockedB\a\n" +
+	"\x05_role\"S\n" +
+	"\x05Actor\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12(\n" +
+	"\x05claim\x18\x03 \x01(\v2\x12.holdfast.v1.ClaimR\x05claim\"3\n" +
+	"\x05Claim\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"=\n" +
 	"\x05Staff\x12\x1a\n" +
 	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\"\xb8\x01\n" +
@@ -3085,7 +3533,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12'\n" +
 	"\x0frevoked_issuers\x18\a \x03(\fR\x0erevokedIssuers\x12&\n" +
-	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\"\xff\x01\n" +
+	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\"\xcc\x02\n" +
 	"\x0fEnrollmentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -3096,7 +3544,11 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06target\x18\x05 \x01(\tR\x06target\x12\x1b\n" +
 	"\texpiry_ms\x18\x06 \x01(\x03R\bexpiryMs\x12\x1b\n" +
 	"\ttarget_id\x18\a \x01(\rR\btargetId\x12!\n" +
-	"\fredeemed_key\x18\b \x01(\fR\vredeemedKey\"\xf0\x01\n" +
+	"\fredeemed_key\x18\b \x01(\fR\vredeemedKey\x12,\n" +
+	"\acreator\x18\t \x01(\v2\x12.holdfast.v1.ActorR\acreator\x12\x1d\n" +
+	"\n" +
+	"target_key\x18\n" +
+	" \x01(\fR\ttargetKey\"\x9e\x02\n" +
 	"\rEnrollmentKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -3108,7 +3560,8 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\texpiry_ms\x18\x05 \x01(\x03R\bexpiryMs\x12\x19\n" +
 	"\bmax_uses\x18\x06 \x01(\rR\amaxUses\x12%\n" +
 	"\x0eclaim_existing\x18\a \x01(\bR\rclaimExisting\x12\x1b\n" +
-	"\tuse_count\x18\b \x01(\rR\buseCount\"\xf0\x01\n" +
+	"\tuse_count\x18\b \x01(\rR\buseCount\x12,\n" +
+	"\acreator\x18\t \x01(\v2\x12.holdfast.v1.ActorR\acreator\"\xea\x02\n" +
 	"\fOidcProvider\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3120,13 +3573,18 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\a \x03(\tR\n" +
 	"attributes\x125\n" +
-	"\bmappings\x18\b \x03(\v2\x19.holdfast.v1.ClaimMappingR\bmappings\"Z\n" +
+	"\bmappings\x18\b \x03(\v2\x19.holdfast.v1.ClaimMappingR\bmappings\x12;\n" +
+	"\x0frequired_claims\x18\t \x03(\v2\x12.holdfast.v1.ClaimR\x0erequiredClaims\x12\x16\n" +
+	"\x06scopes\x18\n" +
+	" \x03(\tR\x06scopes\x12#\n" +
+	"\rclient_secret\x18\v \x01(\tR\fclientSecret\"\x81\x01\n" +
 	"\fClaimMapping\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\tR\x05claim\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x03(\tR\n" +
-	"attributes\"\x95\x02\n" +
+	"attributes\x12%\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x11.holdfast.v1.RoleR\x04role\"\x95\x02\n" +
 	"\tAssertion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05allow\x18\x02 \x01(\bR\x05allow\x12+\n" +
@@ -3139,7 +3597,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x06source\x18\a \x01(\tR\x06source\"F\n" +
 	"\tReference\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.holdfast.v1.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xdd\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xae\x03\n" +
 	"\vTransaction\x12'\n" +
 	"\x04puts\x18\x01 \x03(\v2\x13.holdfast.v1.ObjectR\x04puts\x120\n" +
 	"\adeletes\x18\x02 \x03(\v2\x16.holdfast.v1.ReferenceR\adeletes\x12-\n" +
@@ -3151,15 +3609,29 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x0eexpected_index\x18\x06 \x01(\x04R\rexpectedIndex\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bactor_id\x18\b \x01(\rR\aactorId\x12\x1b\n" +
-	"\tactor_key\x18\t \x01(\fR\bactorKey\"\xbb\x02\n" +
+	"\tactor_key\x18\t \x01(\fR\bactorKey\x123\n" +
+	"\vactor_claim\x18\n" +
+	" \x01(\v2\x12.holdfast.v1.ClaimR\n" +
+	"actorClaim\x12\x1a\n" +
+	"\brevision\x18\v \x01(\rR\brevision\"\xcd\x03\n" +
 	"\x06Update\x127\n" +
 	"\vset_blocked\x18\x01 \x01(\v2\x14.holdfast.v1.SetFlagH\x00R\n" +
 	"setBlocked\x129\n" +
 	"\fset_draining\x18\x02 \x01(\v2\x14.holdfast.v1.SetFlagH\x00R\vsetDraining\x12G\n" +
 	"\x10set_signing_keys\x18\x03 \x01(\v2\x1b.holdfast.v1.SetSigningKeysH\x00R\x0esetSigningKeys\x12-\n" +
 	"\x06enroll\x18\x04 \x01(\v2\x13.holdfast.v1.EnrollH\x00R\x06enroll\x12=\n" +
-	"\fenroll_staff\x18\x05 \x01(\v2\x18.holdfast.v1.EnrollStaffH\x00R\venrollStaffB\x06\n" +
-	"\x04body\"b\n" +
+	"\fenroll_staff\x18\x05 \x01(\v2\x18.holdfast.v1.EnrollStaffH\x00R\venrollStaff\x12D\n" +
+	"\x0fset_mapped_role\x18\x06 \x01(\v2\x1a.holdfast.v1.SetMappedRoleH\x00R\rsetMappedRole\x12J\n" +
+	"\x11set_provider_keys\x18\a \x01(\v2\x1c.holdfast.v1.SetProviderKeysH\x00R\x0fsetProviderKeysB\x06\n" +
+	"\x04body\"W\n" +
+	"\rSetMappedRole\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12%\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x11.holdfast.v1.RoleR\x04role\"Y\n" +
+	"\x0fSetProviderKeys\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x12\n" +
+	"\x04jwks\x18\x03 \x01(\tR\x04jwks\"b\n" +
 	"\aSetFlag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value\x12\x0e\n" +
@@ -3177,7 +3649,7 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12!\n" +
 	"\fexchange_key\x18\x03 \x01(\fR\vexchangeKey\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x8a\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xbe\x01\n" +
 	"\vEnrollStaff\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05staff\x18\x02 \x01(\v2\x12.holdfast.v1.StaffR\x05staff\x12\x1e\n" +
@@ -3185,7 +3657,9 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"attributes\x18\x03 \x03(\tR\n" +
 	"attributes\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x04 \x01(\fR\tpublicKey\"\xaf\x02\n" +
+	"public_key\x18\x04 \x01(\fR\tpublicKey\x122\n" +
+	"\vmapped_role\x18\x05 \x01(\x0e2\x11.holdfast.v1.RoleR\n" +
+	"mappedRole\"\xaf\x02\n" +
 	"\x11TransactionResult\x12#\n" +
 	"\rcreated_count\x18\x02 \x01(\rR\fcreatedCount\x12#\n" +
 	"\rupdated_count\x18\x03 \x01(\rR\fupdatedCount\x12#\n" +
@@ -3220,7 +3694,11 @@ const file_holdfast_v1_config_proto_rawDesc = "" +
 	"\x15KIND_ENROLLMENT_TOKEN\x10\n" +
 	"\x12\x17\n" +
 	"\x13KIND_ENROLLMENT_KEY\x10\v\x12\x16\n" +
-	"\x12KIND_OIDC_PROVIDER\x10\f*Y\n" +
+	"\x12KIND_OIDC_PROVIDER\x10\f*@\n" +
+	"\x04Role\x12\x14\n" +
+	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vROLE_VIEWER\x10\x01\x12\x11\n" +
+	"\rROLE_HELPDESK\x10\x02*Y\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vACTION_DIAL\x10\x01\x12\x0f\n" +
@@ -3244,90 +3722,107 @@ func file_holdfast_v1_config_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_config_proto_rawDescData
 }
 
-var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_holdfast_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_holdfast_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_holdfast_v1_config_proto_goTypes = []any{
 	(Kind)(0),                 // 0: holdfast.v1.Kind
-	(Action)(0),               // 1: holdfast.v1.Action
-	(Precedence)(0),           // 2: holdfast.v1.Precedence
-	(*Object)(nil),            // 3: holdfast.v1.Object
-	(*Identity)(nil),          // 4: holdfast.v1.Identity
-	(*Staff)(nil),             // 5: holdfast.v1.Staff
-	(*Service)(nil),           // 6: holdfast.v1.Service
-	(*Selector)(nil),          // 7: holdfast.v1.Selector
-	(*Policy)(nil),            // 8: holdfast.v1.Policy
-	(*Router)(nil),            // 9: holdfast.v1.Router
-	(*Terminator)(nil),        // 10: holdfast.v1.Terminator
-	(*TerminatorRecord)(nil),  // 11: holdfast.v1.TerminatorRecord
-	(*HostSettings)(nil),      // 12: holdfast.v1.HostSettings
-	(*Controller)(nil),        // 13: holdfast.v1.Controller
-	(*SigningKey)(nil),        // 14: holdfast.v1.SigningKey
-	(*ClusterSettings)(nil),   // 15: holdfast.v1.ClusterSettings
-	(*EnrollmentToken)(nil),   // 16: holdfast.v1.EnrollmentToken
-	(*EnrollmentKey)(nil),     // 17: holdfast.v1.EnrollmentKey
-	(*OidcProvider)(nil),      // 18: holdfast.v1.OidcProvider
-	(*ClaimMapping)(nil),      // 19: holdfast.v1.ClaimMapping
-	(*Assertion)(nil),         // 20: holdfast.v1.Assertion
-	(*Reference)(nil),         // 21: holdfast.v1.Reference
-	(*Transaction)(nil),       // 22: holdfast.v1.Transaction
-	(*Update)(nil),            // 23: holdfast.v1.Update
-	(*SetFlag)(nil),           // 24: holdfast.v1.SetFlag
-	(*SetSigningKeys)(nil),    // 25: holdfast.v1.SetSigningKeys
-	(*Enroll)(nil),            // 26: holdfast.v1.Enroll
-	(*EnrollStaff)(nil),       // 27: holdfast.v1.EnrollStaff
-	(*TransactionResult)(nil), // 28: holdfast.v1.TransactionResult
-	(*Change)(nil),            // 29: holdfast.v1.Change
-	(*SnapshotHeader)(nil),    // 30: holdfast.v1.SnapshotHeader
+	(Role)(0),                 // 1: holdfast.v1.Role
+	(Action)(0),               // 2: holdfast.v1.Action
+	(Precedence)(0),           // 3: holdfast.v1.Precedence
+	(*Object)(nil),            // 4: holdfast.v1.Object
+	(*Identity)(nil),          // 5: holdfast.v1.Identity
+	(*Actor)(nil),             // 6: holdfast.v1.Actor
+	(*Claim)(nil),             // 7: holdfast.v1.Claim
+	(*Staff)(nil),             // 8: holdfast.v1.Staff
+	(*Service)(nil),           // 9: holdfast.v1.Service
+	(*Selector)(nil),          // 10: holdfast.v1.Selector
+	(*Policy)(nil),            // 11: holdfast.v1.Policy
+	(*Router)(nil),            // 12: holdfast.v1.Router
+	(*Terminator)(nil),        // 13: holdfast.v1.Terminator
+	(*TerminatorRecord)(nil),  // 14: holdfast.v1.TerminatorRecord
+	(*HostSettings)(nil),      // 15: holdfast.v1.HostSettings
+	(*Controller)(nil),        // 16: holdfast.v1.Controller
+	(*SigningKey)(nil),        // 17: holdfast.v1.SigningKey
+	(*ClusterSettings)(nil),   // 18: holdfast.v1.ClusterSettings
+	(*EnrollmentToken)(nil),   // 19: holdfast.v1.EnrollmentToken
+	(*EnrollmentKey)(nil),     // 20: holdfast.v1.EnrollmentKey
+	(*OidcProvider)(nil),      // 21: holdfast.v1.OidcProvider
+	(*ClaimMapping)(nil),      // 22: holdfast.v1.ClaimMapping
+	(*Assertion)(nil),         // 23: holdfast.v1.Assertion
+	(*Reference)(nil),         // 24: holdfast.v1.Reference
+	(*Transaction)(nil),       // 25: holdfast.v1.Transaction
+	(*Update)(nil),            // 26: holdfast.v1.Update
+	(*SetMappedRole)(nil),     // 27: holdfast.v1.SetMappedRole
+	(*SetProviderKeys)(nil),   // 28: holdfast.v1.SetProviderKeys
+	(*SetFlag)(nil),           // 29: holdfast.v1.SetFlag
+	(*SetSigningKeys)(nil),    // 30: holdfast.v1.SetSigningKeys
+	(*Enroll)(nil),            // 31: holdfast.v1.Enroll
+	(*EnrollStaff)(nil),       // 32: holdfast.v1.EnrollStaff
+	(*TransactionResult)(nil), // 33: holdfast.v1.TransactionResult
+	(*Change)(nil),            // 34: holdfast.v1.Change
+	(*SnapshotHeader)(nil),    // 35: holdfast.v1.SnapshotHeader
 }
 var file_holdfast_v1_config_proto_depIdxs = []int32{
-	4,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
-	6,  // 1: holdfast.v1.Object.service:type_name -> holdfast.v1.Service
-	8,  // 2: holdfast.v1.Object.policy:type_name -> holdfast.v1.Policy
-	9,  // 3: holdfast.v1.Object.router:type_name -> holdfast.v1.Router
-	10, // 4: holdfast.v1.Object.terminator:type_name -> holdfast.v1.Terminator
-	11, // 5: holdfast.v1.Object.terminator_record:type_name -> holdfast.v1.TerminatorRecord
-	12, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
-	13, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
-	15, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
-	16, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
-	17, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
-	18, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
-	5,  // 12: holdfast.v1.Identity.staff:type_name -> holdfast.v1.Staff
-	1,  // 13: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
-	7,  // 14: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
-	7,  // 15: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
-	7,  // 16: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
-	2,  // 17: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
-	2,  // 18: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
-	14, // 19: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
-	0,  // 20: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
-	19, // 21: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
-	1,  // 22: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
-	7,  // 23: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
-	7,  // 24: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
-	7,  // 25: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
-	0,  // 26: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
-	3,  // 27: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
-	21, // 28: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
-	23, // 29: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
-	20, // 30: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
-	24, // 31: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
-	24, // 32: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
-	25, // 33: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
-	26, // 34: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
-	27, // 35: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
-	14, // 36: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
-	5,  // 37: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
-	21, // 38: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
-	29, // 39: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
-	0,  // 40: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
-	3,  // 41: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
-	3,  // 42: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	5,  // 0: holdfast.v1.Object.identity:type_name -> holdfast.v1.Identity
+	9,  // 1: holdfast.v1.Object.service:type_name -> holdfast.v1.Service
+	11, // 2: holdfast.v1.Object.policy:type_name -> holdfast.v1.Policy
+	12, // 3: holdfast.v1.Object.router:type_name -> holdfast.v1.Router
+	13, // 4: holdfast.v1.Object.terminator:type_name -> holdfast.v1.Terminator
+	14, // 5: holdfast.v1.Object.terminator_record:type_name -> holdfast.v1.TerminatorRecord
+	15, // 6: holdfast.v1.Object.host_settings:type_name -> holdfast.v1.HostSettings
+	16, // 7: holdfast.v1.Object.controller:type_name -> holdfast.v1.Controller
+	18, // 8: holdfast.v1.Object.cluster_settings:type_name -> holdfast.v1.ClusterSettings
+	19, // 9: holdfast.v1.Object.enrollment_token:type_name -> holdfast.v1.EnrollmentToken
+	20, // 10: holdfast.v1.Object.enrollment_key:type_name -> holdfast.v1.EnrollmentKey
+	21, // 11: holdfast.v1.Object.oidc_provider:type_name -> holdfast.v1.OidcProvider
+	8,  // 12: holdfast.v1.Identity.staff:type_name -> holdfast.v1.Staff
+	1,  // 13: holdfast.v1.Identity.role:type_name -> holdfast.v1.Role
+	1,  // 14: holdfast.v1.Identity.mapped_role:type_name -> holdfast.v1.Role
+	7,  // 15: holdfast.v1.Actor.claim:type_name -> holdfast.v1.Claim
+	2,  // 16: holdfast.v1.Policy.action:type_name -> holdfast.v1.Action
+	10, // 17: holdfast.v1.Policy.identities:type_name -> holdfast.v1.Selector
+	10, // 18: holdfast.v1.Policy.services:type_name -> holdfast.v1.Selector
+	10, // 19: holdfast.v1.Policy.routers:type_name -> holdfast.v1.Selector
+	3,  // 20: holdfast.v1.Terminator.precedence:type_name -> holdfast.v1.Precedence
+	3,  // 21: holdfast.v1.HostSettings.precedence:type_name -> holdfast.v1.Precedence
+	17, // 22: holdfast.v1.Controller.signing_keys:type_name -> holdfast.v1.SigningKey
+	0,  // 23: holdfast.v1.EnrollmentToken.target_kind:type_name -> holdfast.v1.Kind
+	6,  // 24: holdfast.v1.EnrollmentToken.creator:type_name -> holdfast.v1.Actor
+	6,  // 25: holdfast.v1.EnrollmentKey.creator:type_name -> holdfast.v1.Actor
+	22, // 26: holdfast.v1.OidcProvider.mappings:type_name -> holdfast.v1.ClaimMapping
+	7,  // 27: holdfast.v1.OidcProvider.required_claims:type_name -> holdfast.v1.Claim
+	1,  // 28: holdfast.v1.ClaimMapping.role:type_name -> holdfast.v1.Role
+	2,  // 29: holdfast.v1.Assertion.action:type_name -> holdfast.v1.Action
+	10, // 30: holdfast.v1.Assertion.identities:type_name -> holdfast.v1.Selector
+	10, // 31: holdfast.v1.Assertion.services:type_name -> holdfast.v1.Selector
+	10, // 32: holdfast.v1.Assertion.routers:type_name -> holdfast.v1.Selector
+	0,  // 33: holdfast.v1.Reference.kind:type_name -> holdfast.v1.Kind
+	4,  // 34: holdfast.v1.Transaction.puts:type_name -> holdfast.v1.Object
+	24, // 35: holdfast.v1.Transaction.deletes:type_name -> holdfast.v1.Reference
+	26, // 36: holdfast.v1.Transaction.updates:type_name -> holdfast.v1.Update
+	23, // 37: holdfast.v1.Transaction.assertions:type_name -> holdfast.v1.Assertion
+	7,  // 38: holdfast.v1.Transaction.actor_claim:type_name -> holdfast.v1.Claim
+	29, // 39: holdfast.v1.Update.set_blocked:type_name -> holdfast.v1.SetFlag
+	29, // 40: holdfast.v1.Update.set_draining:type_name -> holdfast.v1.SetFlag
+	30, // 41: holdfast.v1.Update.set_signing_keys:type_name -> holdfast.v1.SetSigningKeys
+	31, // 42: holdfast.v1.Update.enroll:type_name -> holdfast.v1.Enroll
+	32, // 43: holdfast.v1.Update.enroll_staff:type_name -> holdfast.v1.EnrollStaff
+	27, // 44: holdfast.v1.Update.set_mapped_role:type_name -> holdfast.v1.SetMappedRole
+	28, // 45: holdfast.v1.Update.set_provider_keys:type_name -> holdfast.v1.SetProviderKeys
+	1,  // 46: holdfast.v1.SetMappedRole.role:type_name -> holdfast.v1.Role
+	17, // 47: holdfast.v1.SetSigningKeys.keys:type_name -> holdfast.v1.SigningKey
+	8,  // 48: holdfast.v1.EnrollStaff.staff:type_name -> holdfast.v1.Staff
+	1,  // 49: holdfast.v1.EnrollStaff.mapped_role:type_name -> holdfast.v1.Role
+	24, // 50: holdfast.v1.TransactionResult.enrolled:type_name -> holdfast.v1.Reference
+	34, // 51: holdfast.v1.TransactionResult.changes:type_name -> holdfast.v1.Change
+	0,  // 52: holdfast.v1.Change.kind:type_name -> holdfast.v1.Kind
+	4,  // 53: holdfast.v1.Change.before:type_name -> holdfast.v1.Object
+	4,  // 54: holdfast.v1.Change.after:type_name -> holdfast.v1.Object
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_config_proto_init() }
@@ -3350,21 +3845,23 @@ func file_holdfast_v1_config_proto_init() {
 		(*Object_OidcProvider)(nil),
 	}
 	file_holdfast_v1_config_proto_msgTypes[1].OneofWrappers = []any{}
-	file_holdfast_v1_config_proto_msgTypes[6].OneofWrappers = []any{}
-	file_holdfast_v1_config_proto_msgTypes[20].OneofWrappers = []any{
+	file_holdfast_v1_config_proto_msgTypes[8].OneofWrappers = []any{}
+	file_holdfast_v1_config_proto_msgTypes[22].OneofWrappers = []any{
 		(*Update_SetBlocked)(nil),
 		(*Update_SetDraining)(nil),
 		(*Update_SetSigningKeys)(nil),
 		(*Update_Enroll)(nil),
 		(*Update_EnrollStaff)(nil),
+		(*Update_SetMappedRole)(nil),
+		(*Update_SetProviderKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_config_proto_rawDesc), len(file_holdfast_v1_config_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   28,
+			NumEnums:      4,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,3 +46,17 @@ func (v *Vector[T]) NotSharedWith(other *Vector[T]) iter.Seq[T] {
 		}
 	}
 }
+
+// Entries yields each ID with its value, in ascending order of ID.
+func (v *Vector[T]) Entries() iter.Seq2[uint32, T] {
+	return func(yield func(uint32, T) bool) {
+		var zero T
+		for firstID, page := range v.pages.All() {
+			for offset, value := range page {
+				if value != zero && !yield(firstID+uint32(offset), value) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -67,7 +67,7 @@ type ClusterServiceClient interface {
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	// Commits a new token signing key for the controller that receives the request.
 	RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error)
-	// Streams this controller's committed state. Works without quorum.
+	// Streams this controller's pending blocks and committed state. A local read.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 	// Streams this controller's audit events from now on.
 	WatchAudit(context.Context, *v1.WatchAuditRequest) (*connect.ServerStreamForClient[v1.AuditEvent], error)
@@ -170,7 +170,7 @@ type ClusterServiceHandler interface {
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	// Commits a new token signing key for the controller that receives the request.
 	RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error)
-	// Streams this controller's committed state. Works without quorum.
+	// Streams this controller's pending blocks and committed state. A local read.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupChunk]) error
 	// Streams this controller's audit events from now on.
 	WatchAudit(context.Context, *v1.WatchAuditRequest, *connect.ServerStream[v1.AuditEvent]) error

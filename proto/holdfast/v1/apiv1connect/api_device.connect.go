@@ -48,6 +48,9 @@ const (
 	// DeviceServiceRenewCertificateProcedure is the fully-qualified name of the DeviceService's
 	// RenewCertificate RPC.
 	DeviceServiceRenewCertificateProcedure = "/holdfast.v1.DeviceService/RenewCertificate"
+	// DeviceServiceGetOidcClientProcedure is the fully-qualified name of the DeviceService's
+	// GetOidcClient RPC.
+	DeviceServiceGetOidcClientProcedure = "/holdfast.v1.DeviceService/GetOidcClient"
 )
 
 // DeviceServiceClient is a client for the holdfast.v1.DeviceService service.
@@ -61,6 +64,8 @@ type DeviceServiceClient interface {
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.Directory, error)
 	// Issues a new certificate for the caller's key.
 	RenewCertificate(context.Context, *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error)
+	// Tells a staff identity where to get an ID token.
+	GetOidcClient(context.Context, *v1.GetOidcClientRequest) (*v1.OidcClient, error)
 }
 
 // NewDeviceServiceClient constructs a client for the holdfast.v1.DeviceService service. By default,
@@ -104,6 +109,12 @@ func NewDeviceServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(deviceServiceMethods.ByName("RenewCertificate")),
 			connect.WithClientOptions(opts...),
 		),
+		getOidcClient: connect.NewClient[v1.GetOidcClientRequest, v1.OidcClient](
+			httpClient,
+			baseURL+DeviceServiceGetOidcClientProcedure,
+			connect.WithSchema(deviceServiceMethods.ByName("GetOidcClient")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -114,6 +125,7 @@ type deviceServiceClient struct {
 	listServices     *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
 	getDirectory     *connect.Client[v1.GetDirectoryRequest, v1.Directory]
 	renewCertificate *connect.Client[v1.RenewCertificateRequest, v1.RenewCertificateResponse]
+	getOidcClient    *connect.Client[v1.GetOidcClientRequest, v1.OidcClient]
 }
 
 // Enroll calls holdfast.v1.DeviceService.Enroll.
@@ -161,6 +173,15 @@ func (c *deviceServiceClient) RenewCertificate(ctx context.Context, req *v1.Rene
 	return nil, err
 }
 
+// GetOidcClient calls holdfast.v1.DeviceService.GetOidcClient.
+func (c *deviceServiceClient) GetOidcClient(ctx context.Context, req *v1.GetOidcClientRequest) (*v1.OidcClient, error) {
+	response, err := c.getOidcClient.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeviceServiceHandler is an implementation of the holdfast.v1.DeviceService service.
 type DeviceServiceHandler interface {
 	// Trades an enrollment token's secret for a certificate. Needs quorum.
@@ -172,6 +193,8 @@ type DeviceServiceHandler interface {
 	GetDirectory(context.Context, *v1.GetDirectoryRequest) (*v1.Directory, error)
 	// Issues a new certificate for the caller's key.
 	RenewCertificate(context.Context, *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error)
+	// Tells a staff identity where to get an ID token.
+	GetOidcClient(context.Context, *v1.GetOidcClientRequest) (*v1.OidcClient, error)
 }
 
 // NewDeviceServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -211,6 +234,12 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(deviceServiceMethods.ByName("RenewCertificate")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deviceServiceGetOidcClientHandler := connect.NewUnaryHandlerSimple(
+		DeviceServiceGetOidcClientProcedure,
+		svc.GetOidcClient,
+		connect.WithSchema(deviceServiceMethods.ByName("GetOidcClient")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.DeviceService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DeviceServiceEnrollProcedure:
@@ -223,6 +252,8 @@ func NewDeviceServiceHandler(svc DeviceServiceHandler, opts ...connect.HandlerOp
 			deviceServiceGetDirectoryHandler.ServeHTTP(w, r)
 		case DeviceServiceRenewCertificateProcedure:
 			deviceServiceRenewCertificateHandler.ServeHTTP(w, r)
+		case DeviceServiceGetOidcClientProcedure:
+			deviceServiceGetOidcClientHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -250,4 +281,8 @@ func (UnimplementedDeviceServiceHandler) GetDirectory(context.Context, *v1.GetDi
 
 func (UnimplementedDeviceServiceHandler) RenewCertificate(context.Context, *v1.RenewCertificateRequest) (*v1.RenewCertificateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.RenewCertificate is not implemented"))
+}
+
+func (UnimplementedDeviceServiceHandler) GetOidcClient(context.Context, *v1.GetOidcClientRequest) (*v1.OidcClient, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.DeviceService.GetOidcClient is not implemented"))
 }

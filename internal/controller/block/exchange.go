@@ -1,0 +1,131 @@
+package block
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	// shareTimeout covers a handshake across regions and the peer's saveTimeout.
+	shareTimeout = 900 * time.Millisecond
+	// maxObservationGap is the longest time between two observations of quorum that counts as continuous.
+	maxObservationGap = 4 * reconcileInterval
+)
+
+// exchangeBlocks offers blocks to every peer and adopts those that the peers hold.
+// It returns the names of the peers that answered, and whether each has saved blocks.
+func (m *Manager) exchangeBlocks(ctx context.Context, blocks []*apiv1.PendingBlock) (savedByPeer map[string]bool) {
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	var (
+		calls sync.WaitGroup
+		mutex sync.Mutex
+	)
+	savedByPeer = map[string]bool{}
+	for peer := range m.options.Store.Current().Controllers() {
+		if peer.Id == m.options.Credentials.ID {
+			continue
+		}
+		calls.Go(func() {
+			reply, err := m.options.Share(ctx, peer, &apiv1.PendingBlocks{Version: formatVersion, Blocks: blocks})
+			if err != nil {
+				return
+			}
+			if err := m.adoptBlocks(reply.Blocks); err != nil {
+				m.options.Logger.Warn("cannot adopt the emergency blocks of a peer", "peer", peer.Name, "error", err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			savedByPeer[peer.Name] = reply.Saved
+		})
+	}
+	calls.Wait()
+	return savedByPeer
+}
+
+// adoptBlocks enforces a peer's blocks, except those that committed state has settled.
+func (m *Manager) adoptBlocks(blocks []*apiv1.PendingBlock) error {
+	snapshot := m.options.Store.Current()
+	return m.pending.addBlocks(slices.DeleteFunc(slices.Clone(blocks), func(block *apiv1.PendingBlock) bool {
+		return m.pending.containsBlock(block) || Settle(snapshot, block) != Pending
+	})...)
+}
+
+// Receive enforces the blocks that a peer shares, and answers with those that the peer lacks.
+func (m *Manager) Receive(shared *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
+	if err := checkVersion(shared); err != nil {
+		return nil, err
+	}
+	if err := m.adoptBlocks(shared.Blocks); err != nil {
+		return nil, err
+	}
+	offered := make(map[blockKey]*apiv1.PendingBlock, len(shared.Blocks))
+	for _, block := range shared.Blocks {
+		offered[newBlockKey(block)] = block
+	}
+	others := slices.DeleteFunc(m.pending.listBlocks(), func(block *apiv1.PendingBlock) bool { return block.EqualVT(offered[newBlockKey(block)]) })
+	return &apiv1.ShareBlocksResponse{Saved: len(shared.Blocks) == 0 || m.pending.waitUntilSaved(), Blocks: others}, nil
+}
+
+// Status is the lease's status, except that a controller which has just started is
+// not ready until it has asked its peers for the blocks that it missed.
+func (m *Manager) Status() lease.Status {
+	status := m.options.ReadStatus()
+	if !m.hasAskedPeers.Load() {
+		status.Ready = false
+		status.Quorum = false
+	}
+	return status
+}
+
+// askPeersAtStart first waits for the peers' addresses, which an empty disk lacks.
+func (m *Manager) askPeersAtStart(ctx context.Context) {
+	for changed := m.options.Store.Changed(); !hasMembers(m.options.Store.Current()); changed = m.options.Store.Changed() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+	m.exchangeBlocks(ctx, m.pending.listBlocks())
+	m.hasAskedPeers.Store(true)
+}
+
+func hasMembers(snapshot *store.Snapshot) bool { return snapshot.Count(apiv1.Kind_KIND_CONTROLLER) > 0 }
+
+// IsSynchronized reports whether this controller has asked its peers for their
+// blocks since it last lacked quorum. Until then it must propose no actor's write,
+// because a peer may have blocked that actor during the outage.
+func (m *Manager) IsSynchronized() bool {
+	observedAt := clock.Instant(m.synchronizedAt.Load())
+	return observedAt != 0 && clock.ReadProcessClock().Sub(observedAt) < maxObservationGap && m.options.ReadStatus().Quorum
+}
+
+// Synchronize asks the peers for their blocks unless IsSynchronized holds. The
+// caller has just seen quorum. It returns within shareTimeout, and concurrent
+// calls share one exchange.
+func (m *Manager) Synchronize(ctx context.Context) {
+	_, _, _ = m.synchronizations.Do("", func() (any, error) {
+		if !m.IsSynchronized() {
+			m.exchangeBlocks(context.WithoutCancel(ctx), m.pending.listBlocks())
+		}
+		m.synchronizedAt.Store(int64(clock.ReadProcessClock()))
+		return nil, nil
+	})
+}
+
+// observeQuorum keeps IsSynchronized true for as long as quorum lasts.
+func (m *Manager) observeQuorum(ctx context.Context) {
+	if m.options.ReadStatus().Quorum {
+		m.Synchronize(ctx)
+	} else {
+		m.synchronizedAt.Store(0)
+	}
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// readCreator returns the actor whose authority a new enrollment secret carries, or nil.
+func (e *edit) readCreator() *apiv1.Actor {
+	if e.revision < revisionTrackedAuthority {
+		return nil
+	}
+	return readActor(e.transaction).CloneVT()
+}
+
+func (s *Snapshot) selectTokenIndex(targetKind apiv1.Kind) *persistent.Vector[uint32] {
+	if targetKind == apiv1.Kind_KIND_ROUTER {
+		return &s.routerTokens
+	}
+	return &s.identityTokens
+}
+
+// readPublicKey returns the key of an identity or a router.
+func readPublicKey(target *apiv1.Object) []byte {
+	return keepIfEmpty(target.GetIdentity().GetPublicKey(), target.GetRouter().GetPublicKey())
+}
+
+// mergeEnrollmentToken also removes the target's previous token.
+func (e *edit) mergeEnrollmentToken(token *apiv1.EnrollmentToken) (err error) {
+	if token.TargetId, err = e.resolveName(token.TargetKind, token.Target); err != nil {
+		return err
+	}
+	token.RedeemedKey = e.tokens.rows.Get(token.Id).GetRedeemedKey()
+	token.TargetKey = nil
+	if token.Creator = e.readCreator(); token.Creator == nil {
+		return nil
+	}
+	token.TargetKey = readPublicKey(e.findTable(token.TargetKind).findObject(token.TargetId))
+	previous := e.tokens.rows.Get(e.selectTokenIndex(token.TargetKind).Get(token.TargetId))
+	hasSameTarget := previous.GetTargetKind() == token.TargetKind && previous.GetTargetId() == token.TargetId
+	if hasSameTarget && previous.Creator != nil && previous.Id != token.Id {
+		e.removeObject(apiv1.Kind_KIND_ENROLLMENT_TOKEN, previous.Id)
+	}
+	return nil
+}
+
+// checkTokenAuthority treats a redemption as a late write by the token's creator.
+func (s *Snapshot) checkTokenAuthority(token *apiv1.EnrollmentToken, targetKey []byte) error {
+	if token.Creator == nil {
+		return nil
+	}
+	permission := s.ResolvePermission(token.Creator)
+	maySupport := permission == PermissionSupport && token.TargetKind == apiv1.Kind_KIND_IDENTITY && s.checkSupportTarget(token.TargetId) == nil
+	if permission < PermissionAdminister && !maySupport {
+		return apierror.New(apierror.Unauthenticated, "the enrollment token is void: its creator, identity id=%d, may no longer enroll %q", token.Creator.Id, token.Target)
+	}
+	if !slices.Equal(token.TargetKey, targetKey) {
+		return apierror.New(apierror.Unauthenticated, "the enrollment token is void: %q got another key after the token was created", token.Target)
+	}
+	return nil
+}
