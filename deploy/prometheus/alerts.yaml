@@ -31,6 +31,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Controller {{ $labels.instance }} is down or not ready.
+      - alert: HoldfastHistoriesDiverged
+        expr: holdfast_suspended{reason="diverged"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Controllers hold different committed histories, and writes have stopped. holdfast cluster status names both sides.
+      - alert: HoldfastDiskUnverified
+        expr: holdfast_suspended{reason="unverified_disk"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} does not vote, because no witness vouches for its disk. See holdfast cluster status.
+      - alert: HoldfastClusterTimeOffset
+        expr: max(abs(holdfast_cluster_time_offset_seconds)) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Cluster time is {{ $value | humanizeDuration }} off the controllers' wall clocks. Check the clocks, then run holdfast cluster step-time.
       - alert: HoldfastServiceOffline
         # A service that had no terminator in the last day is unused, not offline.
         expr: |

@@ -60,7 +60,7 @@ func (a *application) applyAndPrint(ctx context.Context, api *client.Client, req
 }
 
 func addRequestIDFlag(command *cobra.Command, requestID *string) {
-	command.Flags().StringVar(requestID, "request-id", "", "idempotency key: a retry with the same `ID` returns the first result (default random)")
+	command.Flags().StringVar(requestID, "request-id", "", "idempotency key: a retry with the same `ID` and content returns the first result (default random)")
 }
 
 func (a *application) newApplyCommand() *cobra.Command {
@@ -125,6 +125,9 @@ func (a *application) newResolveCommand() *cobra.Command {
 			response, err := api.ResolveRequest(ctx, arguments[0])
 			if err != nil {
 				return err
+			}
+			if response.UnknownReason != "" {
+				return apierror.New(apierror.OutcomeUnknown, "request_id=%s is now aborted, but whether it applied earlier is unknown: %s", arguments[0], response.UnknownReason)
 			}
 			return a.writeResult(output.Object{response}, func(text *output.Text) {
 				switch {

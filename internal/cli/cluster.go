@@ -18,7 +18,8 @@ const memberSyntax = "NAME,REGION,HOST:PORT"
 func (a *application) newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Create, inspect and change the set of controllers",
 		a.newInitCommand(), a.addLocalSocketFlag(a.newStatusCommand()), a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
-		a.newRecoverCommand(), a.newRotateSigningKeyCommand(), a.newRotateCACommand(), a.newRetireCACommand())
+		a.newRecoverCommand(), a.newTrustDiskCommand(), a.newStepTimeCommand(),
+		a.newRotateSigningKeyCommand(), a.newRotateCACommand(), a.newRetireCACommand())
 }
 
 func parseMember(text, metricsAddress string) (bootstrap.Member, error) {
@@ -118,6 +119,9 @@ func (a *application) newRemoveCommand() *cobra.Command {
 			transaction := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: arguments[0]}}}
 			response, err := api.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
 			if err != nil {
+				return err
+			}
+			if err := api.WaitForRemoval(ctx, arguments[0], response.Index); err != nil {
 				return err
 			}
 			a.refreshControllers(ctx, api)

@@ -35,6 +35,7 @@ func (a *application) newRecoverCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&request.Survivors, "survivors", nil, "`NAMES` of all remaining controllers")
 	_ = command.MarkFlagRequired("survivors")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "show what would be adopted and change nothing")
+	command.Flags().BoolVar(&request.IgnoreRouters, "ignore-routers", false, "recover although a router reports a controller that has quorum")
 	command.Flags().BoolVar(&confirmed, "confirm", false, "attest that every other controller is off, and recover")
 	return command
 }

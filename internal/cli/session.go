@@ -59,7 +59,7 @@ func (a *application) refreshControllers(ctx context.Context, api *client.Client
 	if api.Credentials() == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	ctx, cancel := context.WithTimeout(ctx, api.ScaleTimeout(refreshTimeout))
 	defer cancel()
 	if err := api.RefreshControllers(ctx); err != nil {
 		a.newLogger().Warn("controller addresses in the identity file were not refreshed", "error", err)

@@ -56,7 +56,9 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 			continue
 		}
 		state := "NOT READY"
-		if member.Ready {
+		if member.Suspension != "" {
+			state = "NOT VOTING (" + member.Suspension + ")"
+		} else if member.Ready {
 			state = "ready"
 		}
 		text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index,

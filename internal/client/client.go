@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -96,6 +97,15 @@ func (c *Client) Close() error {
 
 // Credentials returns the credentials that the client was created with.
 func (c *Client) Credentials() *pki.Credentials { return c.credentials }
+
+// ScaleTimeout returns timeout plus the round trips that one request may need on the slowest measured path.
+func (c *Client) ScaleTimeout(timeout time.Duration) time.Duration {
+	var roundTrip time.Duration
+	for _, e := range c.pool.endpoints {
+		roundTrip = max(roundTrip, e.getRoundTrip())
+	}
+	return timeout + silenceRoundTrips*roundTrip
+}
 
 // Index returns the highest index seen.
 func (c *Client) Index() uint64 { return c.state.readIndex() }

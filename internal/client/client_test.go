@@ -38,6 +38,8 @@ type fakeController struct {
 	circuits []*apiv1.CircuitStatus
 	// silent discards all output and keeps connections open.
 	silent atomic.Bool
+	// withholdsProbes leaves every probe unanswered.
+	withholdsProbes atomic.Bool
 
 	mutex      sync.Mutex
 	answer     func() (index uint64, err error)
@@ -118,6 +120,11 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 		listener, mux := must(net.Listen("tcp", "127.0.0.1:0")), http.NewServeMux()
 		fake := &fakeController{address: listener.Addr().String(), server: &http.Server{Handler: mux}}
 		fake.setResult(1, nil)
+		mux.HandleFunc("/healthz", func(_ http.ResponseWriter, request *http.Request) {
+			if fake.withholdsProbes.Load() {
+				<-request.Context().Done()
+			}
+		})
 		mux.Handle(apiv1connect.NewConfigServiceHandler(fake))
 		mux.Handle(apiv1connect.NewRuntimeServiceHandler(fake))
 		go func() {

@@ -9,11 +9,18 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
+)
+
+const (
+	// removalTimeout covers a leader's handover, an election and a membership change.
+	removalTimeout      = 15 * time.Second
+	removalPollInterval = 100 * time.Millisecond
 )
 
 // GetStatus returns the view of the best-informed reachable controller. Each
@@ -34,6 +41,7 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 		if own != nil && member != nil && own.Id == member.Id {
 			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
 			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
+			member.Suspension = own.Suspension
 		}
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 	}
@@ -62,6 +70,27 @@ func findMember(view *apiv1.ClusterStatus, name string) *apiv1.MemberStatus {
 func (c *Client) TransferLeader(ctx context.Context, target string) (*apiv1.TransferLeaderResponse, error) {
 	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.TransferLeaderResponse, error) {
 		return e.cluster.TransferLeader(ctx, &apiv1.TransferLeaderRequest{Target: target})
+	})
+}
+
+// WaitForRemoval returns once Raft has removed the controller that was deleted at index.
+func (c *Client) WaitForRemoval(ctx context.Context, name string, index uint64) error {
+	for deadline := time.Now().Add(removalTimeout); ; time.Sleep(removalPollInterval) {
+		status, err := c.GetStatus(ctx)
+		if err == nil && status.Index >= index && !findMember(status, name).GetRemovalPending() {
+			return nil
+		}
+		if time.Now().After(deadline) || ctx.Err() != nil {
+			return apierror.New(apierror.OutcomeUnknown, "controller %q was deleted at index=%d, but may still vote and receive the log; "+
+				"it leaves once a majority of the other voters is reachable, which `cluster status` shows", name, index)
+		}
+	}
+}
+
+// StepTime moves cluster time forward to the controllers' wall clocks, which this machine's must confirm.
+func (c *Client) StepTime(ctx context.Context, dryRun bool) (*apiv1.StepTimeResponse, error) {
+	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.StepTimeResponse, error) {
+		return e.cluster.StepTime(ctx, &apiv1.StepTimeRequest{WallMs: time.Now().UnixMilli(), DryRun: dryRun})
 	})
 }
 
@@ -164,13 +193,23 @@ func receiveAuditEvents(ctx context.Context, e *endpoint, events chan<- *apiv1.A
 	return describeCallError(cmp.Or(stream.Err(), io.EOF))
 }
 
-// Recover asks the running controller that owns dataDirectory for a forced recovery.
-func Recover(ctx context.Context, dataDirectory string, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
-	transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+// newLocalClient reaches the running controller that owns dataDirectory.
+func newLocalClient(dataDirectory string) apiv1connect.LocalServiceClient {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return apicodec.DialLocalSocket(ctx, dataDirectory)
 	}}
-	defer transport.CloseIdleConnections()
-	response, err := apiv1connect.NewLocalServiceClient(&http.Client{Transport: transport}, "http://localhost").Recover(ctx, request)
+	return apiv1connect.NewLocalServiceClient(&http.Client{Transport: transport}, "http://localhost")
+}
+
+// Recover asks the running controller that owns dataDirectory for a forced recovery.
+func Recover(ctx context.Context, dataDirectory string, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
+	response, err := newLocalClient(dataDirectory).Recover(ctx, request)
+	return response, describeCallError(err)
+}
+
+// TrustDisk lets the running controller that owns dataDirectory vote without a witness.
+func TrustDisk(ctx context.Context, dataDirectory string) (*apiv1.TrustDiskResponse, error) {
+	response, err := newLocalClient(dataDirectory).TrustDisk(ctx, &apiv1.TrustDiskRequest{})
 	return response, describeCallError(err)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +26,7 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	}
 	// A request that is never sent has a known outcome, whatever the network does.
 	if err := apicodec.CheckRequestSize(int64(request.SizeVT()), apicodec.MaxApplyRequestSize); err != nil {
-		return nil, c.reportUnsettled(request.RequestId, err)
+		return nil, c.reportUnsettled(request.RequestId, time.Time{}, err)
 	}
 	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
 		return e.config.Apply(ctx, request)
@@ -36,18 +37,19 @@ func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if request.RequestId == "" {
 		request.RequestId = NewRequestID()
 	}
+	sentAt := time.Now()
 	response, err := callIndexed(ctx, c, writePolicy, attempt)
 	if err == nil || apicodec.IsCommittedOutcome(err) {
-		c.state.setUnknown(request.RequestId, false)
+		c.state.removeUnknown(request.RequestId)
 		return response, err
 	}
-	return nil, c.reportUnsettled(request.RequestId, err)
+	return nil, c.reportUnsettled(request.RequestId, sentAt, err)
 }
 
 // reportUnsettled returns the error for an attempt that did not learn the outcome of requestID.
-func (c *Client) reportUnsettled(requestID string, err error) error {
+func (c *Client) reportUnsettled(requestID string, sentAt time.Time, err error) error {
 	if apierror.CodeOf(err) == apierror.OutcomeUnknown {
-		c.state.setUnknown(requestID, true)
+		c.state.addUnknown(requestID, sentAt)
 		return apierror.New(apierror.OutcomeUnknown, "request_id=%s: %s", requestID, decodeAnswer(err).Message)
 	}
 	if c.state.isUnknown(requestID) {
@@ -59,12 +61,12 @@ func (c *Client) reportUnsettled(requestID string, err error) error {
 // ResolveRequest settles an OUTCOME_UNKNOWN. It needs quorum.
 func (c *Client) ResolveRequest(ctx context.Context, requestID string) (*apiv1.ResolveRequestResponse, error) {
 	response, err := callIndexed(ctx, c, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.ResolveRequestResponse, error) {
-		return e.config.ResolveRequest(ctx, &apiv1.ResolveRequestRequest{RequestId: requestID})
+		return e.config.ResolveRequest(ctx, &apiv1.ResolveRequestRequest{RequestId: requestID, AgeMs: c.state.measureUnknownAge(requestID)})
 	})
 	if err != nil {
-		return nil, c.reportUnsettled(requestID, err)
+		return nil, c.reportUnsettled(requestID, time.Time{}, err)
 	}
-	c.state.setUnknown(requestID, false)
+	c.state.removeUnknown(requestID)
 	return response, nil
 }
 

@@ -5,14 +5,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
@@ -22,6 +25,8 @@ const (
 	responsiveWindow = 100 * time.Millisecond
 	// connectionTimeout is the silence after which a connection is replaced.
 	connectionTimeout = 5 * time.Second
+	// silenceRoundTrips is the least silence, in round trips, after which a controller counts as lost.
+	silenceRoundTrips = 3
 )
 
 // dialError proves that no request reached the controller.
@@ -37,6 +42,10 @@ type endpoint struct {
 	// lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
 	lastReceived, lastCommitted atomic.Int64
 	probes                      singleflight.Group
+	// roundTrip is the least time.Duration of a handshake or probe on the current connection, or 0.
+	roundTrip atomic.Int64
+	// connected is closed and replaced by each completed handshake.
+	connected atomic.Pointer[chan struct{}]
 
 	config  apiv1connect.ConfigServiceClient
 	runtime apiv1connect.RuntimeServiceClient
@@ -48,6 +57,7 @@ type endpoint struct {
 // newEndpoint connects on first use, and disconnects when lifetime ends.
 func newEndpoint(lifetime context.Context, options Options, address string, config *tls.Config) *endpoint {
 	e := &endpoint{address: address, lifetime: lifetime}
+	e.connected.Store(new(make(chan struct{})))
 	e.transport = &http.Transport{
 		Protocols:          new(http.Protocols),
 		MaxConnsPerHost:    1,
@@ -55,10 +65,12 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 		IdleConnTimeout:    time.Minute,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: connectionTimeout, PingTimeout: connectionTimeout},
 		DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
-			conn, err := wire.DialTLS(lifetime, observedNetwork{options.Network, e}, address, config)
+			conn, roundTrip, err := netdial.DialTLS(lifetime, observedNetwork{options.Network, e}.Dial, address, config, connectionTimeout)
 			if err != nil {
 				return nil, dialError{err}
 			}
+			e.roundTrip.Store(int64(roundTrip))
+			close(*e.connected.Swap(new(make(chan struct{}))))
 			return conn, nil
 		},
 	}
@@ -70,6 +82,25 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 	e.cluster = apiv1connect.NewClusterServiceClient(httpClient, baseURL)
 	e.console = apiv1connect.NewConsoleServiceClient(httpClient, baseURL)
 	return e
+}
+
+func (e *endpoint) getRoundTrip() time.Duration { return time.Duration(e.roundTrip.Load()) }
+
+// scaleTimeout returns timeout, or more if the path is too slow to judge silence within it.
+func (e *endpoint) scaleTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, silenceRoundTrips*e.getRoundTrip())
+}
+
+// waitForAnswer returns nil once the controller has answered a probe or completed a handshake.
+// Accepting the handshake saves a new client one round trip.
+func (e *endpoint) waitForAnswer() error {
+	connected := *e.connected.Load()
+	select {
+	case <-connected:
+		return nil
+	case result := <-e.startProbe():
+		return result.Err
+	}
 }
 
 func (e *endpoint) isResponsive() bool { return isRecent(&e.lastReceived) }
@@ -90,8 +121,16 @@ func isRecent(reading *atomic.Int64) bool {
 // HTTP status counts as an answer.
 func (e *endpoint) startProbe() <-chan singleflight.Result {
 	return e.probes.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(e.lifetime, connectionTimeout)
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(e.lifetime)
+		defer cancel(nil)
+		// A dial has its own timeouts, so this one starts when there is a connection.
+		timeout := time.AfterFunc(math.MaxInt64, func() { cancel(context.DeadlineExceeded) })
+		defer timeout.Stop()
+		var sentAt atomic.Int64
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+			sentAt.Store(int64(clock.ReadProcessClock()))
+			timeout.Reset(e.scaleTimeout(connectionTimeout))
+		}})
 		err := e.requestHealth(ctx)
 		if _, dialFailed := errors.AsType[dialError](err); err != nil && !dialFailed && ctx.Err() == nil {
 			// The connection may predate a restart of the controller.
@@ -100,6 +139,8 @@ func (e *endpoint) startProbe() <-chan singleflight.Result {
 		if err != nil {
 			e.lastReceived.Store(0)
 			e.transport.CloseIdleConnections()
+		} else {
+			e.roundTrip.Store(min(e.roundTrip.Load(), int64(clock.ReadProcessClock())-sentAt.Load()))
 		}
 		return nil, err
 	})
@@ -146,7 +187,9 @@ func (m *silenceMonitor) measureSilence() time.Duration {
 }
 
 // isSilent reflects the last call of measureSilence.
-func (m *silenceMonitor) isSilent() bool { return m.silence >= hedgeSilence }
+func (m *silenceMonitor) isSilent() bool {
+	return m.silence >= max(hedgeSilence, m.endpoint.getRoundTrip()*3/2)
+}
 
 type observedNetwork struct {
 	wire.Network

@@ -21,6 +21,8 @@ const (
 	hedgeSilence = 200 * time.Millisecond
 	// gatherWindow is how long gatherResponses waits for others after one has answered a probe.
 	gatherWindow = 500 * time.Millisecond
+	// maxPromptRoundTrip is the round trip above which a new client cannot get any answer within the promised second.
+	maxPromptRoundTrip = time.Second / 3
 )
 
 // retryPolicy says how long a request may look for a controller that can serve it.
@@ -69,7 +71,7 @@ type probeResult struct {
 func (p *pool) probeExcept(skipped *endpoint, results chan<- probeResult) {
 	for _, e := range p.endpoints {
 		if e != skipped {
-			go func() { results <- probeResult{e, (<-e.startProbe()).Err} }()
+			go func() { results <- probeResult{e, e.waitForAnswer()} }()
 		}
 	}
 }
@@ -97,7 +99,9 @@ type failover[Response any] struct {
 	results        chan attemptResult[Response]
 	running        []*silenceMonitor
 	firstAttemptAt time.Time
-	refusal        *apierror.Error
+	// roundTrip is that of the first attempt's endpoint.
+	roundTrip time.Duration
+	refusal   *apierror.Error
 	// lostConnection means that an attempt ended in a transport failure.
 	lostConnection bool
 }
@@ -172,6 +176,7 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 func (f *failover[Response]) startAttempt(ctx context.Context, e *endpoint) {
 	if f.firstAttemptAt.IsZero() {
 		f.firstAttemptAt = time.Now()
+		f.roundTrip = e.getRoundTrip()
 	}
 	monitor := &silenceMonitor{endpoint: e}
 	f.running = append(f.running, monitor)
@@ -188,7 +193,7 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 	for _, monitor := range f.running {
 		silence := monitor.measureSilence()
 		allSilent = allSilent && monitor.isSilent()
-		expired = expired || silence >= f.policy.silenceLimit
+		expired = expired || silence >= monitor.endpoint.scaleTimeout(f.policy.silenceLimit)
 	}
 	// A hedge extends a read, but a write is due within its limit regardless.
 	if expired && (allSilent || f.policy.hasEffect) {
@@ -200,10 +205,19 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 	return allSilent
 }
 
+// hasElapsed reports whether limit has passed since the first attempt. The limits serve
+// the promised second, so a path that is too slow for it gets time to reach another controller.
+func (f *failover[Response]) hasElapsed(limit time.Duration) bool {
+	if f.roundTrip > maxPromptRoundTrip {
+		limit += silenceRoundTrips * f.roundTrip
+	}
+	return time.Since(f.firstAttemptAt) >= limit
+}
+
 // isFailoverOverdue never holds for a slow answer from the only controller that was asked.
 func (f *failover[Response]) isFailoverOverdue() bool {
 	return f.policy.failoverLimit != 0 && (f.lostConnection || slices.ContainsFunc(f.running, (*silenceMonitor).isSilent)) &&
-		time.Since(f.firstAttemptAt) >= f.policy.failoverLimit
+		f.hasElapsed(f.policy.failoverLimit)
 }
 
 func (f *failover[Response]) abandonFailover() error {
@@ -225,9 +239,9 @@ func (f *failover[Response]) mayStartAttempt() bool {
 	case f.refusal == nil || f.refusal.Code == apierror.Unavailable:
 		return true
 	case f.refusal.Code == apierror.NoQuorum || f.refusal.Code == apierror.OutcomeUnknown:
-		return time.Since(f.firstAttemptAt) < f.policy.quorumWindow
+		return !f.hasElapsed(f.policy.quorumWindow)
 	default:
-		return time.Since(f.firstAttemptAt) < retryWindow
+		return !f.hasElapsed(retryWindow)
 	}
 }
 
@@ -329,7 +343,7 @@ collect:
 				continue
 			}
 			if windowEnd == nil {
-				windowEnd = time.After(gatherWindow)
+				windowEnd = time.After(gatherWindow + probe.endpoint.getRoundTrip())
 			}
 			attempts.Go(func() {
 				responses[index], failures[index] = callWithFailover(ctx, newSinglePool(probe.endpoint), policy, attempt)

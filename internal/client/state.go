@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -27,6 +28,8 @@ type stateRecord struct {
 	Index uint64 `json:"index"`
 	// UnknownRequests lists the request IDs whose outcome is unknown, oldest first.
 	UnknownRequests []string `json:"unknown_requests,omitempty"`
+	// UnknownSinceMs holds this machine's wall clock when each of them was first sent. v0.2.0 wrote none.
+	UnknownSinceMs map[string]int64 `json:"unknown_since_ms,omitempty"`
 }
 
 // state is what a client remembers. With a path, the processes that use one
@@ -141,18 +144,46 @@ func (s *state) isUnknown(requestID string) bool {
 	return slices.Contains(s.record.UnknownRequests, requestID)
 }
 
-func (s *state) setUnknown(requestID string, unknown bool) {
+// measureUnknownAge returns the time since a request of unknown outcome was first sent, or nil.
+func (s *state) measureUnknownAge(requestID string) (ageMs *int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if sentMs, found := s.record.UnknownSinceMs[requestID]; found {
+		return new(time.Now().UnixMilli() - sentMs)
+	}
+	return nil
+}
+
+// addUnknown records requestID unless it is recorded. sentAt is the zero Time if this client did not send the request.
+func (s *state) addUnknown(requestID string, sentAt time.Time) {
 	s.applyChange(func(record *stateRecord) bool {
-		index := slices.Index(record.UnknownRequests, requestID)
-		switch {
-		case unknown && index < 0:
-			excess := max(len(record.UnknownRequests)+1-maxUnknownRequests, 0)
-			record.UnknownRequests = append(record.UnknownRequests[excess:], requestID)
-		case !unknown && index >= 0:
-			record.UnknownRequests = slices.Delete(record.UnknownRequests, index, index+1)
-		default:
+		if slices.Contains(record.UnknownRequests, requestID) {
 			return false
+		}
+		if len(record.UnknownRequests) >= maxUnknownRequests {
+			record.removeUnknown(record.UnknownRequests[0])
+		}
+		record.UnknownRequests = append(record.UnknownRequests, requestID)
+		if !sentAt.IsZero() {
+			if record.UnknownSinceMs == nil {
+				record.UnknownSinceMs = make(map[string]int64)
+			}
+			record.UnknownSinceMs[requestID] = sentAt.UnixMilli()
 		}
 		return true
 	})
+}
+
+func (s *state) removeUnknown(requestID string) {
+	s.applyChange(func(record *stateRecord) bool { return record.removeUnknown(requestID) })
+}
+
+func (r *stateRecord) removeUnknown(requestID string) (changed bool) {
+	index := slices.Index(r.UnknownRequests, requestID)
+	if index < 0 {
+		return false
+	}
+	r.UnknownRequests = slices.Delete(r.UnknownRequests, index, index+1)
+	delete(r.UnknownSinceMs, requestID)
+	return true
 }

@@ -115,11 +115,11 @@ func (c *Controller) startConsensus() (err error) {
 	c.node, err = consensus.Start(consensus.Options{
 		DataDirectory: c.options.Config.DataDirectory, Credentials: c.options.Credentials, AdvertiseAddress: c.options.Config.AdvertiseAddress,
 		StateMachine: c.store, Network: c.options.Network, Clock: c.options.Clock, FS: c.options.FS, Logger: c.options.Logger,
-		QueryRouterTime: func(ctx context.Context) (time.Time, bool) {
+		QueryRouters: func(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 			if started := c.gateway.Load(); started != nil {
-				return started.QueryClusterTime(ctx)
+				return started.QueryWitnesses(ctx)
 			}
-			return time.Time{}, false
+			return nil
 		},
 	})
 	if err == nil {
@@ -168,7 +168,7 @@ func (c *Controller) startServices() error {
 		return err
 	}
 	routers := gateway.New(gateway.Options{
-		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: witness{c.node},
+		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node,
 		Audit: c.recordGatewayEvent, Logger: c.options.Logger,
 	})
 	c.gateway.Store(routers)
@@ -180,12 +180,6 @@ func (c *Controller) startServices() error {
 	registry := metrics.New(metrics.Sources{Store: c.store, Gateway: routers, Audit: c.audit, ReadStatus: c.api.BuildStatus})
 	c.api.ObserveRequest = registry.ObserveRequest
 	return c.startMetricsListener(registry.NewHandler())
-}
-
-type witness struct{ *consensus.Node }
-
-func (w witness) ObserveRouter(_ ids.Router, counter *wirev1.DiskCounter, epoch *wirev1.ClusterEpoch) {
-	w.ObserveWitness(counter, epoch)
 }
 
 func (c *Controller) recordGatewayEvent(event gateway.AuditEvent) {

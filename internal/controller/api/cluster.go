@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -31,6 +32,26 @@ func (s *Server) TransferLeader(ctx context.Context, request *apiv1.TransferLead
 		return nil, err
 	}
 	return &apiv1.TransferLeaderResponse{Leader: request.Target}, nil
+}
+
+// StepTime implements ClusterService.
+func (s *Server) StepTime(ctx context.Context, request *apiv1.StepTimeRequest) (*apiv1.StepTimeResponse, error) {
+	// The step carries no actor for the store to check, so the admin is checked against current state.
+	if err := s.prepareRead(ctx, 0, true); err != nil {
+		return nil, err
+	}
+	admin, err := s.authorizeWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	step, err := s.Node.StepTime(ctx, time.UnixMilli(request.WallMs), request.DryRun)
+	if !request.DryRun {
+		s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeWrite, Actor: admin.Name, Target: "step cluster time", Detail: fmt.Sprintf("step=%s", step.Size)}, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.StepTimeResponse{StepMs: step.Size.Milliseconds(), ClusterTimeMs: step.Target.UnixMilli()}, nil
 }
 
 // RotateSigningKey implements ClusterService. The previous key stays valid for
@@ -122,11 +143,22 @@ func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, str
 	return nil
 }
 
+// TrustDisk implements LocalService.
+func (s *Server) TrustDisk(ctx context.Context, _ *apiv1.TrustDiskRequest) (*apiv1.TrustDiskResponse, error) {
+	changed, err := s.Node.TrustDisk(ctx)
+	s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeRecovery, Target: s.ReadCredentials().Name, Detail: fmt.Sprintf("trust_disk changed=%t", changed)}, err)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.TrustDiskResponse{Changed: changed}, nil
+}
+
 // Recover implements LocalService.
 func (s *Server) Recover(ctx context.Context, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
-	report, err := s.Node.Recover(ctx, request.Survivors, request.DryRun)
+	report, err := s.Node.Recover(ctx, consensus.RecoveryOptions{Survivors: request.Survivors, DryRun: request.DryRun, IgnoreRouters: request.IgnoreRouters})
 	s.Audit.Record(&apiv1.AuditEvent{
-		Type: audit.TypeRecovery, Target: strings.Join(request.Survivors, ","), Index: report.Index, Detail: fmt.Sprintf("dry_run=%t", request.DryRun),
+		Type: audit.TypeRecovery, Target: strings.Join(request.Survivors, ","), Index: report.Index,
+		Detail: fmt.Sprintf("dry_run=%t ignore_routers=%t", request.DryRun, request.IgnoreRouters),
 	}, err)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,7 @@ var rules = map[string]rule{
 	apiv1connect.ClusterServiceWatchAuditProcedure:       {store.PermissionRead, onBoth},
 	apiv1connect.ClusterServiceBackupProcedure:           {store.PermissionAdminister, onBoth},
 	apiv1connect.ClusterServiceTransferLeaderProcedure:   {store.PermissionAdminister, onNetwork},
+	apiv1connect.ClusterServiceStepTimeProcedure:         {store.PermissionAdminister, onNetwork},
 	apiv1connect.ClusterServiceRotateSigningKeyProcedure: {store.PermissionAdminister, onNetwork},
 
 	console.Path: {store.PermissionRead, onNetwork},
@@ -62,7 +63,8 @@ var rules = map[string]rule{
 
 	apiv1connect.BlockServiceShareBlocksProcedure: {store.PermissionNone, onNetwork},
 
-	apiv1connect.LocalServiceRecoverProcedure: {store.PermissionNone, onLocalSocket},
+	apiv1connect.LocalServiceRecoverProcedure:   {store.PermissionNone, onLocalSocket},
+	apiv1connect.LocalServiceTrustDiskProcedure: {store.PermissionNone, onLocalSocket},
 
 	"/healthz":               {store.PermissionNone, onBoth},
 	"/.well-known/jwks.json": {store.PermissionNone, onNetwork},

@@ -3,15 +3,26 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const voterRole consensus.Role = "voter"
+const (
+	voterRole consensus.Role = "voter"
+	// maxTimeOffset is the offset of cluster time from which status warns.
+	maxTimeOffset = 30 * time.Second
+)
+
+var suspensionNames = map[peerv1.Suspension]string{
+	peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK: "unverified_disk",
+	peerv1.Suspension_SUSPENSION_DIVERGED:        "diverged",
+}
 
 // GetStatus implements ClusterService.
 func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
@@ -28,7 +39,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		ClusterId: credentials.ClusterID, ClusterEpoch: raft.Epoch, Controller: credentials.Name,
 		Index: current.snapshot.Index(), Term: raft.Term, Quorum: current.status.Quorum && raft.FailureTolerance >= 0,
 		Lease: describeLease(current), PendingBlocks: s.Blocks.ListPending(),
-		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1,
+		NextControllerId: current.snapshot.LastID(apiv1.Kind_KIND_CONTROLLER) + 1, ClusterTimeOffsetMs: raft.TimeOffset.Milliseconds(),
 	}
 	if status.Quorum {
 		status.FailureTolerance = uint32(raft.FailureTolerance)
@@ -40,6 +51,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		described := &apiv1.MemberStatus{
 			Id: uint32(member.ID), Name: member.Name, Region: member.Region, Address: member.Address, Voter: member.Role == voterRole,
 			Leader: status.Quorum && member.ID == raft.Leader, Reachable: member.Reachable, Ready: member.Ready, Index: member.Index,
+			Suspension: suspensionNames[member.Suspension], RemovalPending: member.RemovalPending,
 		}
 		if described.Leader {
 			status.Leader = member.Name
@@ -51,7 +63,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		status.Members = append(status.Members, described)
 	}
-	status.Warnings = append(listWarnings(status, raft.DiskStalled), s.ListProviderWarnings()...)
+	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.ListProviderWarnings())
 	return status
 }
 
@@ -95,6 +107,34 @@ func listWarnings(status *apiv1.ClusterStatus, diskStalled bool) []string {
 		if count > voterCount/2 {
 			warn("region %s holds a majority (%d of %d voters): losing it loses quorum", region, count, voterCount)
 		}
+	}
+	return warnings
+}
+
+func listConsensusWarnings(raft consensus.Status) []string {
+	var warnings []string
+	warn := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	if raft.Divergence != "" {
+		warn("%s", raft.Divergence)
+	}
+	for _, member := range raft.Members {
+		switch {
+		case member.Suspension == peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK:
+			warn("controller %s has restarted and does not vote, because no witness vouches that its disk is current: start more controllers, "+
+				"or run `cluster trust-disk` on its host if the disk was not restored from a copy", member.Name)
+		case member.Suspension == peerv1.Suspension_SUSPENSION_DIVERGED && raft.Divergence == "":
+			warn("controller %s has stopped, because its committed history differs from another controller's: ask it for its status", member.Name)
+		case member.RemovalPending:
+			warn("controller %s is deleted, but stays in Raft and receives the log until a majority of the other voters is reachable", member.Name)
+		}
+	}
+	if raft.HasWallConflict {
+		warn("cluster time cannot start, because no router knows it and no two wall clocks agree: correct the clocks, or start another controller")
+	}
+	if offset := raft.TimeOffset.Round(time.Second); offset <= -maxTimeOffset {
+		warn("cluster time is %s behind the controllers' wall clocks, so ID tokens are judged wrongly: run `cluster step-time`", -offset)
+	} else if offset >= maxTimeOffset {
+		warn("cluster time is %s ahead of the controllers' wall clocks, so ID tokens are judged wrongly: check the clocks", offset)
 	}
 	return warnings
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -31,22 +33,57 @@ func scopeRequestID(admin store.Identity, requestID string) (string, error) {
 
 // Commit applies a transaction of the controller itself.
 func (s *Server) Commit(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
-	return s.commitRequest(ctx, "controller/"+rand.Text(), transaction)
+	return s.commitRequest(ctx, "controller/"+rand.Text(), transaction, 0)
 }
 
-func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	command, err := store.EncodeCommand(transaction)
 	if err != nil {
 		return nil, err
 	}
-	written, err := s.Node.Write(ctx, requestID, command)
+	if err := s.checkControllerDeletes(ctx, transaction); err != nil {
+		return nil, err
+	}
+	if transaction.ExpectedIndex != 0 {
+		index, err := s.Node.ReadIndex(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// The store cannot check this, because it must replay the writes that v0.2.0 accepted.
+		if conflict := checkExpectedEpoch(transaction.ExpectedIndex, index); conflict != nil {
+			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
+		}
+	}
+	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
+}
+
+// checkExpectedEpoch refuses an index from before a forced recovery or restore, whose state may be lost.
+func checkExpectedEpoch(expectedIndex, index uint64) *apierror.Error {
+	expectedEpoch, epoch := consensus.GetEpochNumber(expectedIndex), consensus.GetEpochNumber(index)
+	if expectedIndex == 0 || expectedEpoch >= epoch {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "expected_index=%d is of cluster_epoch=%d, whose state a recovery to cluster_epoch=%d may have lost; read the configuration again",
+		expectedIndex, expectedEpoch, epoch)
+}
+
+func (s *Server) checkControllerDeletes(ctx context.Context, transaction *apiv1.Transaction) error {
+	var names []string
+	for _, reference := range transaction.Deletes {
+		if reference.Kind == apiv1.Kind_KIND_CONTROLLER {
+			names = append(names, reference.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return s.Node.CheckRemoval(ctx, names)
+}
+
+func decodeWrite(written consensus.WriteResult, err error) (*apiv1.ApplyResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeWrite(written)
-}
-
-func decodeWrite(written consensus.WriteResult) (*apiv1.ApplyResponse, error) {
 	result, err := store.DecodeResult(written.Result)
 	if err != nil {
 		return nil, err
@@ -54,8 +91,13 @@ func decodeWrite(written consensus.WriteResult) (*apiv1.ApplyResponse, error) {
 	return &apiv1.ApplyResponse{Index: written.Index, RegionDurable: written.RegionDurable, Result: result}, nil
 }
 
-// commitAsAdmin generates a request ID if requestID is empty.
+// commitAsAdmin generates a request ID if requestID is empty. A retry returns the first result, whatever its transaction.
 func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+	return s.commitContentAsAdmin(ctx, admin, requestID, transaction, 0)
+}
+
+// commitContentAsAdmin is commitAsAdmin, and refuses a retry with another nonzero contentHash.
+func (s *Server) commitContentAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	if requestID == "" {
 		requestID = rand.Text()
 	}
@@ -66,7 +108,7 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	if err := s.setActor(ctx, admin, transaction); err != nil {
 		return nil, err
 	}
-	response, err := s.commitRequest(ctx, scopedID, transaction)
+	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
 	if s.Audit.HasSubscribers() {
 		result := response.GetResult()
 		s.Audit.Record(&apiv1.AuditEvent{
@@ -126,13 +168,20 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction)
+	contentHash, err := hashContent(request.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	return s.commitContentAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
 }
 
 func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	snapshot, err := s.authorizeRead(ctx, request.MinIndex, false)
 	if err != nil {
 		return nil, err
+	}
+	if conflict := checkExpectedEpoch(request.Transaction.ExpectedIndex, snapshot.Index()); conflict != nil {
+		return nil, conflict.WithIndex(snapshot.Index())
 	}
 	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
 	result, err := snapshot.DryRun(request.Transaction)
@@ -153,14 +202,18 @@ func (s *Server) ResolveRequest(ctx context.Context, request *apiv1.ResolveReque
 	if err != nil {
 		return nil, err
 	}
-	written, applied, err := s.Node.LookupWrite(ctx, scopedID)
+	age := consensus.UnknownAge
+	if request.AgeMs != nil && *request.AgeMs >= 0 && *request.AgeMs < math.MaxInt32 {
+		age = time.Duration(*request.AgeMs) * time.Millisecond
+	}
+	resolution, err := s.Node.LookupWrite(ctx, scopedID, age)
 	if failure := apierror.ToProto(err); failure != nil {
 		if !apicodec.IsCommittedOutcome(err) {
 			return nil, err
 		}
 		return &apiv1.ResolveRequestResponse{Index: failure.Index, Error: failure}, nil
 	}
-	return &apiv1.ResolveRequestResponse{Applied: applied, Index: written.Index}, nil
+	return &apiv1.ResolveRequestResponse{Applied: resolution.Applied, Index: resolution.Index, UnknownReason: resolution.UnknownReason}, nil
 }
 
 // Block implements ConfigService.

@@ -30,7 +30,7 @@ func BenchmarkWrite(b *testing.B) {
 						requestID := strconv.FormatInt(number, 10)
 						var command []byte
 						if command, err = encodeIdentities(requestID, load.objectCount); err == nil {
-							_, err = node.Write(b.Context(), requestID, command)
+							_, err = node.Write(b.Context(), requestID, command, 0)
 						}
 					}
 					results <- err

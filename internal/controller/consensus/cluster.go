@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -49,20 +51,19 @@ func (n *Node) TransferLeader(ctx context.Context, name string) error {
 }
 
 // Recover starts a new cluster epoch from the named survivors, which include
-// this controller. The caller attests that all others are off. With dryRun it
-// only reports what it would adopt.
-func (n *Node) Recover(ctx context.Context, survivors []string, dryRun bool) (RecoveryReport, error) {
+// this controller. The caller attests that all others are off.
+func (n *Node) Recover(ctx context.Context, options RecoveryOptions) (RecoveryReport, error) {
 	type result struct {
 		report RecoveryReport
 		err    error
 	}
 	recovery, err := callCore(ctx, n, func(done func(result)) {
-		n.core.Recover(survivors, dryRun, func(report RecoveryReport, err error) { done(result{report, err}) })
+		n.core.Recover(options, func(report RecoveryReport, err error) { done(result{report, err}) })
 	})
 	if err != nil {
 		return RecoveryReport{}, apierror.New(apierror.OutcomeUnknown, "the recovery was interrupted and may still complete: %v", err)
 	}
-	if recovery.err == nil && !dryRun {
+	if recovery.err == nil && !options.DryRun {
 		// The epoch is durable whatever this returns. The wait lets the caller's next write succeed.
 		for deadline := time.Now().Add(firstRenewalTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(core.TickInterval) {
 			if _, err := n.ReadIndex(ctx); err == nil {
@@ -71,4 +72,43 @@ func (n *Node) Recover(ctx context.Context, survivors []string, dryRun bool) (Re
 		}
 	}
 	return recovery.report, recovery.err
+}
+
+// TrustDisk lets this member vote although no witness vouches for its disk, and reports whether that was needed.
+func (n *Node) TrustDisk(ctx context.Context) (bool, error) {
+	return callCore(ctx, n, func(done func(bool)) { done(n.core.TrustDisk()) })
+}
+
+// CheckRemoval returns CONFLICT if Raft could not remove the named controllers now. It needs quorum.
+func (n *Node) CheckRemoval(ctx context.Context, names []string) error {
+	if _, err := n.ReadIndex(ctx); err != nil {
+		return err
+	}
+	refusal, err := callCore(ctx, n, func(done func(error)) { done(n.core.CheckRemoval(names)) })
+	return cmp.Or(err, refusal)
+}
+
+// TimeStep describes a step of cluster time. Size is 0 if none is needed.
+type TimeStep struct {
+	Size   time.Duration
+	Target time.Time
+}
+
+// StepTime moves cluster time forward to the controllers' median wall clock, which callerWall must confirm.
+func (n *Node) StepTime(ctx context.Context, callerWall time.Time, dryRun bool) (TimeStep, error) {
+	if _, err := n.ReadIndex(ctx); err != nil {
+		return TimeStep{}, err
+	}
+	type result struct {
+		step TimeStep
+		err  error
+	}
+	plan, err := callCore(ctx, n, func(done func(result)) {
+		size, target, err := n.core.PlanTimeStep(callerWall)
+		done(result{TimeStep{size, target}, err})
+	})
+	if err = cmp.Or(err, plan.err); err != nil || dryRun || plan.step.Size == 0 {
+		return plan.step, err
+	}
+	return plan.step, n.submit(ctx, core.Request{Kind: core.KindStepTime, ID: "step/" + rand.Text(), TargetTime: plan.step.Target}).Err
 }

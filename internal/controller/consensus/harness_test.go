@@ -219,7 +219,7 @@ func (c *testCluster) waitForVoters(voters ...*testMember) {
 func (m *testMember) commit(requestID string, command []byte) (result WriteResult, err error) {
 	m.t.Helper()
 	waitUntil(m.t, "request "+requestID+" has an outcome", func() bool {
-		result, err = m.node().Write(m.t.Context(), requestID, command)
+		result, err = m.node().Write(m.t.Context(), requestID, command, 0)
 		return !errors.Is(err, apierror.NoQuorum) && !errors.Is(err, apierror.OutcomeUnknown) && !errors.Is(err, apierror.NotReady)
 	})
 	return result, err

@@ -125,7 +125,7 @@ func (n *Node) performEffects(effects core.Effects) {
 	if effects.FetchFrom != 0 {
 		n.workers.Go(func() { n.fetchSnapshot(effects.FetchFrom, current.epochTag) })
 	}
-	if effects.QueryRouters && n.options.QueryRouterTime != nil {
+	if effects.QueryRouters {
 		go n.queryRouters()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func TestMemberWithEmptyOrOldDiskRejoinsUnderNewRaftID(t *testing.T) {
@@ -53,20 +54,20 @@ func TestRouterWitnessKeepsOldDiskFromServing(t *testing.T) {
 
 	forged := heard.CloneVT()
 	forged.RaftId++
-	member.node().ObserveWitness(forged, nil)
-	member.node().ObserveWitness(heard, nil)
+	member.node().ObserveRouter(1, &wirev1.WitnessReport{GreatestCounter: forged})
+	member.node().ObserveRouter(1, &wirev1.WitnessReport{GreatestCounter: heard})
 	cluster.checkAcknowledged(member)
 
 	member.crash()
 	member.disk = oldDisk
 	member.start()
-	member.node().ObserveWitness(heard, nil)
+	member.node().ObserveRouter(1, &wirev1.WitnessReport{GreatestCounter: heard})
 	waitUntil(t, "the member gives up its Raft ID", func() bool { return member.node().Status().Members[0].Role == "joining" })
 	requireError(t, member.checkLogin(), apierror.NotReady)
-	_, err := member.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"))
+	_, err := member.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"), 0)
 	requireError(t, err, apierror.NoQuorum)
 
-	_, err = member.node().Recover(t.Context(), []string{"c1"}, false)
+	_, err = member.node().Recover(t.Context(), RecoveryOptions{Survivors: []string{"c1"}})
 	requireNoError(t, err)
 	requireNoError(t, member.checkLogin())
 }

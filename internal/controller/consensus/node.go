@@ -34,13 +34,17 @@ import (
 
 // The types are documented where they are defined.
 type (
-	StateMachine   = replica.StateMachine
-	Status         = core.Status
-	MemberStatus   = core.MemberStatus
-	Role           = core.Role
-	RecoveryReport = core.RecoveryReport
-	AdoptedWrite   = core.AdoptedWrite
+	StateMachine    = replica.StateMachine
+	Status          = core.Status
+	MemberStatus    = core.MemberStatus
+	Role            = core.Role
+	RecoveryReport  = core.RecoveryReport
+	RecoveryOptions = core.RecoveryOptions
+	AdoptedWrite    = core.AdoptedWrite
 )
+
+// GetEpochNumber returns the cluster epoch in which index was assigned.
+func GetEpochNumber(index uint64) uint64 { return core.GetEpochNumber(index) }
 
 // ErrFenced is in the error of a controller that a forced recovery excluded.
 var ErrFenced = core.ErrFenced
@@ -63,8 +67,8 @@ type Options struct {
 	AdvertiseAddress string
 	// StateMachine is empty.
 	StateMachine StateMachine
-	// QueryRouterTime asks routers for cluster time, round trip included. It may be nil.
-	QueryRouterTime func(context.Context) (time.Time, bool)
+	// QueryRouters asks routers for a report. It may be nil.
+	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
 	MinCheckpointSize int
 	Network           wire.Network

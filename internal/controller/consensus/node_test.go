@@ -56,13 +56,13 @@ func TestRequestOutcomes(t *testing.T) {
 	if written.RegionDurable {
 		t.Error("a write in a single region is reported as region-durable")
 	}
-	if result, applied, err := node.LookupWrite(t.Context(), cluster.acknowledged[0]); err != nil || !applied || result.Index != written.Index {
-		t.Errorf("LookupWrite = %+v, %t, %v, expected applied at index=%d", result, applied, err, written.Index)
+	if result, err := node.LookupWrite(t.Context(), cluster.acknowledged[0], UnknownAge); err != nil || !result.Applied || result.Index != written.Index {
+		t.Errorf("LookupWrite = %+v, %t, %v, expected applied at index=%d", result, result.Applied, err, written.Index)
 	}
-	if _, applied, err := node.LookupWrite(t.Context(), "late"); err != nil || applied {
-		t.Errorf("LookupWrite = %t, %v, expected never applied", applied, err)
+	if result, err := node.LookupWrite(t.Context(), "late", UnknownAge); err != nil || result.Applied {
+		t.Errorf("LookupWrite = %t, %v, expected never applied", result.Applied, err)
 	}
-	_, err := node.Write(t.Context(), "late", encodeIdentity(t, "late"))
+	_, err := node.Write(t.Context(), "late", encodeIdentity(t, "late"), 0)
 	requireError(t, err, apierror.Conflict)
 	if cluster.members[0].hasIdentity("late") {
 		t.Error("an aborted write was applied")
@@ -70,11 +70,11 @@ func TestRequestOutcomes(t *testing.T) {
 
 	transaction := store.Put(&apiv1.Identity{Name: "conditional"})
 	transaction.ExpectedIndex = 1
-	_, err = node.Write(t.Context(), "conditional", encodeCommand(t, transaction))
+	_, err = node.Write(t.Context(), "conditional", encodeCommand(t, transaction), 0)
 	if rejection, ok := errors.AsType[*apierror.Error](err); !ok || rejection.Code != apierror.Conflict || rejection.Index == 0 {
 		t.Errorf("error = %#v, expected CONFLICT with an index", err)
 	}
-	_, err = node.Write(t.Context(), strings.Repeat("x", 257), encodeIdentity(t, "long"))
+	_, err = node.Write(t.Context(), strings.Repeat("x", 257), encodeIdentity(t, "long"), 0)
 	requireError(t, err, apierror.InvalidArgument)
 
 	requireNoError(t, node.WaitForIndex(t.Context(), written.Index))
@@ -92,7 +92,7 @@ func TestMinorityRefusesWritesAndKeepsItsLeaseAcrossRestart(t *testing.T) {
 	}
 	lostAt := time.Now()
 	for _, member := range cluster.members[3:] {
-		_, err := member.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"))
+		_, err := member.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"), 0)
 		requireError(t, err, apierror.NoQuorum)
 		_, err = member.node().ReadIndex(t.Context())
 		requireError(t, err, apierror.NoQuorum)
@@ -158,7 +158,7 @@ func TestFullAndStalledDisksDoNotStopLoginsAndResume(t *testing.T) {
 				return status.DiskStalled && status.Leader > 1
 			})
 			cluster.writeIdentities(healthy, 5)
-			_, err := faulty.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"))
+			_, err := faulty.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"), 0)
 			if !errors.Is(err, apierror.NotReady) && !errors.Is(err, apierror.NoQuorum) {
 				t.Errorf("error = %v, expected a refusal", err)
 			}

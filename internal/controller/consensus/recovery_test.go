@@ -30,9 +30,9 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 	t.Parallel()
 	cluster := newCluster(t, nil, fiveRegions...)
 	ahead, coordinator, survivors := cluster.members[3], cluster.members[4], []string{"c4", "c5"}
-	_, err := coordinator.node().Recover(t.Context(), survivors, false)
+	_, err := coordinator.node().Recover(t.Context(), RecoveryOptions{Survivors: survivors})
 	requireError(t, err, apierror.Conflict)
-	_, err = coordinator.node().Recover(t.Context(), []string{"c5", "c9"}, false)
+	_, err = coordinator.node().Recover(t.Context(), RecoveryOptions{Survivors: []string{"c5", "c9"}})
 	requireError(t, err, apierror.InvalidArgument)
 
 	coordinator.crash()
@@ -45,7 +45,7 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 		if epoch := coordinator.node().Status().Epoch; epoch != 0 {
 			t.Fatalf("epoch = %d before the recovery", epoch)
 		}
-		report, err := coordinator.node().Recover(t.Context(), survivors, dryRun)
+		report, err := coordinator.node().Recover(t.Context(), RecoveryOptions{Survivors: survivors, DryRun: dryRun})
 		requireNoError(t, err)
 		if report.Index != 1<<40 || report.LastWrite.Index != last.Index || report.LastWrite.RequestID != "device-4" ||
 			!slices.Equal(report.Excluded, []string{"c1", "c2", "c3"}) {

@@ -2,10 +2,12 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -65,22 +67,61 @@ func convertResponse(response core.Response) (WriteResult, error) {
 // Write applies command, unless requestID got an outcome in the last hour, and
 // returns the first outcome. An error with an index is a committed rejection.
 // OUTCOME_UNKNOWN means that this attempt may still apply. Any other error
-// means that it entered no log.
-func (n *Node) Write(ctx context.Context, requestID string, command []byte) (WriteResult, error) {
-	response := n.submit(ctx, core.Request{Kind: core.KindWrite, ID: requestID, Command: command})
+// means that it entered no log. If contentHash and that of the first outcome
+// are both nonzero and differ, the error is CONFLICT.
+func (n *Node) Write(ctx context.Context, requestID string, command []byte, contentHash uint64) (WriteResult, error) {
+	return convertWriteResponse(n.submit(ctx, core.Request{Kind: core.KindWrite, ID: requestID, Command: command, ContentHash: contentHash}), contentHash)
+}
+
+// RejectWrite is Write for a request that must not apply. It returns the first
+// outcome if requestID has one, and otherwise commits an abort and returns reason with its index.
+func (n *Node) RejectWrite(ctx context.Context, requestID string, contentHash uint64, reason *apierror.Error) (WriteResult, error) {
+	response := n.submit(ctx, core.Request{Kind: core.KindAbort, ID: requestID})
 	if response.Outcome.Aborted {
-		return WriteResult{}, apierror.New(apierror.Conflict, "a lookup has aborted this request ID, so it never applies").WithIndex(response.Outcome.Index)
+		return WriteResult{}, reason.WithIndex(response.Outcome.Index)
+	}
+	return convertWriteResponse(response, contentHash)
+}
+
+func convertWriteResponse(response core.Response, contentHash uint64) (WriteResult, error) {
+	first := response.Outcome
+	if first.Aborted {
+		return WriteResult{}, apierror.New(apierror.Conflict, "this request ID was aborted at index=%d, so it never applies", first.Index).WithIndex(first.Index)
+	}
+	if contentHash != 0 && first.ContentHash != 0 && first.ContentHash != contentHash {
+		return WriteResult{}, apierror.New(apierror.Conflict,
+			"this request ID was used for other content at index=%d, so nothing was applied; use a new request ID", first.Index).WithIndex(first.Index)
 	}
 	return convertResponse(response)
 }
 
-// LookupWrite settles the outcome of requestID. If applied is false and err is
-// nil, an abort is committed at result.Index and the write will never apply.
-// Errors are as for Write.
-func (n *Node) LookupWrite(ctx context.Context, requestID string) (result WriteResult, applied bool, err error) {
+// UnknownAge is the age of a request whose caller cannot say when it was first sent.
+const UnknownAge time.Duration = -1
+
+// Resolution is the settled outcome of a request ID.
+type Resolution struct {
+	// Index is that of the write if Applied, and otherwise that of the abort.
+	Index   uint64
+	Applied bool
+	// UnknownReason, if not empty, says why a write that the abort now prevents may have applied earlier.
+	UnknownReason string
+}
+
+// LookupWrite returns the outcome of requestID, and commits an abort if it has none. requestID
+// is SCOPE/ID, and age is the time since it was first sent in that scope. Errors are as for Write.
+func (n *Node) LookupWrite(ctx context.Context, requestID string, age time.Duration) (Resolution, error) {
 	response := n.submit(ctx, core.Request{Kind: core.KindAbort, ID: requestID})
-	result, err = convertResponse(response)
-	return result, err == nil && !response.Outcome.Aborted, err
+	result, err := convertResponse(response)
+	outcome := response.Outcome
+	resolution := Resolution{Index: result.Index, Applied: err == nil && !outcome.Aborted}
+	switch {
+	case !outcome.Aborted || age >= 0 && age < replica.MinRequestRetention:
+	case outcome.OtherScopeIndex != 0:
+		resolution.UnknownReason = fmt.Sprintf("this identity has no recent write with this request ID, but another identity applied one at index=%d", outcome.OtherScopeIndex)
+	case outcome.MayHaveExpired:
+		resolution.UnknownReason = "no write with this request ID has applied in the last hour, and earlier outcomes are no longer stored"
+	}
+	return resolution, err
 }
 
 // ReadIndex returns the served index once it includes every write that was acknowledged before the call.

@@ -5,25 +5,35 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const routerTimeTimeout = time.Second
+const routerQueryTimeout = time.Second
 
-// ObserveWitness takes the counter and epoch of a router's Hello. Either may
-// be nil, and one with a wrong signature is ignored.
-func (n *Node) ObserveWitness(counter *wirev1.DiskCounter, epoch *wirev1.ClusterEpoch) {
+// ObserveRouter takes the report in a router's Hello, which may be nil.
+func (n *Node) ObserveRouter(router ids.Router, report *wirev1.WitnessReport) {
+	if report != nil {
+		verified := n.verifyReport(router, report)
+		n.enqueue(func() { n.core.ObserveRouter(verified) })
+	}
+}
+
+// verifyReport drops each part of report whose signature is wrong.
+func (n *Node) verifyReport(router ids.Router, report *wirev1.WitnessReport) core.RouterReport {
+	report = report.CloneVT()
 	credentials := n.options.Credentials
-	if counter != nil && !token.VerifyDiskCounter(credentials.PublicKey(), credentials.ClusterID, counter) {
-		counter = nil
+	for _, counter := range []**wirev1.DiskCounter{&report.GreatestCounter, &report.VotingCounter} {
+		if *counter != nil && !token.VerifyDiskCounter(credentials.PublicKey(), credentials.ClusterID, *counter) {
+			*counter = nil
+		}
 	}
-	if epoch.GetNumber() > 0 && !epoch.EqualVT(n.ClusterEpoch()) && !n.verifyEpoch(epoch) {
-		epoch = nil
+	if epoch := report.ClusterEpoch; epoch.GetNumber() > 0 && !epoch.EqualVT(n.ClusterEpoch()) && !n.verifyEpoch(epoch) {
+		report.ClusterEpoch = nil
 	}
-	if counter != nil || epoch != nil {
-		n.enqueue(func() { n.core.ObserveRouter(counter, epoch) })
-	}
+	return core.RouterReport{Router: router, WitnessReport: report}
 }
 
 func (n *Node) verifyEpoch(epoch *wirev1.ClusterEpoch) bool {
@@ -47,12 +57,13 @@ func (n *Node) DiskCounter() *wirev1.DiskCounter {
 func (n *Node) ClusterEpoch() *wirev1.ClusterEpoch { return n.view.Load().epoch }
 
 func (n *Node) queryRouters() {
-	ctx, cancel := context.WithTimeout(n.ctx, routerTimeTimeout)
-	defer cancel()
-	upperBound, known := n.options.QueryRouterTime(ctx)
-	answeredAt := n.options.Clock.Now()
-	if !known {
-		upperBound = time.Time{}
+	var reports []core.RouterReport
+	if n.options.QueryRouters != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, routerQueryTimeout)
+		defer cancel()
+		for router, report := range n.options.QueryRouters(ctx) {
+			reports = append(reports, n.verifyReport(router, report))
+		}
 	}
-	n.enqueue(func() { n.core.HandleRouterTime(upperBound, answeredAt) })
+	n.enqueue(func() { n.core.HandleRouterReports(reports) })
 }

@@ -124,7 +124,7 @@ func (c *connection) acceptHello(transport *tls.Conn) (err error) {
 	if _, err = state.AuthenticateRouter(c.peer); err != nil && state.Status.Ready {
 		return err
 	}
-	g.witness.ObserveRouter(c.id, hello.DiskCounter, hello.ClusterEpoch)
+	g.witness.ObserveRouter(c.id, hello.Witness)
 	g.network.SetRouters(g.store)
 	c.send(g.buildStatus(&state))
 	if err := g.register(c, hello, err == nil); err != nil {
@@ -214,8 +214,8 @@ func (c *connection) readMessages() error {
 			err = c.reporter.ReportLinks(body.Links)
 		case *wirev1.RouterMessage_Presence:
 			err = c.reporter.ReportPresence(body.Presence)
-		case *wirev1.RouterMessage_Time:
-			c.gateway.deliverTime(c, body.Time)
+		case *wirev1.RouterMessage_Witness:
+			c.gateway.deliverWitnessReport(c, body.Witness)
 		default:
 			received.submit(len(payload))
 		}

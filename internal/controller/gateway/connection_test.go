@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
@@ -86,15 +85,13 @@ func TestRoutersWitnessWhileNotReady(t *testing.T) {
 	}
 	f.mutex.Unlock()
 	f.waitUntil("a router witnesses cluster time", func() bool {
-		result := make(chan time.Time)
-		go func() {
-			clusterTime, _ := f.gateway.QueryClusterTime(t.Context())
-			result <- clusterTime
-		}()
-		nonce := router.receive(func(message *wirev1.ControllerMessage) bool { return message.GetTime() != nil }).GetTime().Nonce
-		router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Time{Time: &wirev1.TimeReply{Nonce: nonce + 1, TimeMs: 1}}})
-		router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Time{Time: &wirev1.TimeReply{Nonce: nonce, TimeMs: testTime.UnixMilli()}}})
-		return (<-result).After(testTime)
+		result := make(chan map[ids.Router]*wirev1.WitnessReport)
+		go func() { result <- f.gateway.QueryWitnesses(t.Context()) }()
+		nonce := router.receive(func(message *wirev1.ControllerMessage) bool { return message.GetWitness() != nil }).GetWitness().Nonce
+		for _, report := range []*wirev1.WitnessReport{{Nonce: nonce + 1, TimeMs: 1}, {Nonce: nonce, TimeMs: testTime.UnixMilli()}} {
+			router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Witness{Witness: report}})
+		}
+		return (<-result)[ingressID].GetTimeMs() == testTime.UnixMilli()
 	})
 	if slices.ContainsFunc(router.skipped, isConfig) {
 		t.Error("a controller that is not ready sent a configuration")

@@ -57,10 +57,10 @@ func (f *fixture) Status() lease.Status               { return *f.status.Load() 
 func (f *fixture) DiskCounter() *wirev1.DiskCounter   { return &wirev1.DiskCounter{Counter: 5} }
 func (f *fixture) ClusterEpoch() *wirev1.ClusterEpoch { return nil }
 
-func (f *fixture) ObserveRouter(_ ids.Router, counter *wirev1.DiskCounter, _ *wirev1.ClusterEpoch) {
+func (f *fixture) ObserveRouter(_ ids.Router, report *wirev1.WitnessReport) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.witnessed = append(f.witnessed, counter)
+	f.witnessed = append(f.witnessed, report.GetGreatestCounter())
 }
 
 func (f *fixture) recordAudit(event AuditEvent) {
@@ -180,7 +180,7 @@ func (f *fixture) openConnection(credentials *pki.Credentials, incarnation uint6
 	}
 	f.t.Cleanup(router.conn.Close)
 	router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
-		Incarnation: incarnation, Address: credentials.Name + ":1", DiskCounter: &wirev1.DiskCounter{Counter: 9},
+		Incarnation: incarnation, Address: credentials.Name + ":1", Witness: &wirev1.WitnessReport{GreatestCounter: &wirev1.DiskCounter{Counter: 9}},
 	}}})
 	go func() {
 		defer close(router.messages)

@@ -35,8 +35,8 @@ type Witness interface {
 	DiskCounter() *wirev1.DiskCounter
 	// ClusterEpoch may return nil.
 	ClusterEpoch() *wirev1.ClusterEpoch
-	// ObserveRouter receives the content of each Hello, with signatures unverified.
-	ObserveRouter(ids.Router, *wirev1.DiskCounter, *wirev1.ClusterEpoch)
+	// ObserveRouter receives the report in each Hello, which may be nil, with signatures unverified.
+	ObserveRouter(ids.Router, *wirev1.WitnessReport)
 }
 
 // Options configures a Gateway. Audit and Logger are optional.
@@ -82,10 +82,10 @@ type Gateway struct {
 	tasks  sync.WaitGroup
 
 	// Lock order: mutex, then ingress.mutex, then the locks of routing.Network.
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
-	ingresses   map[ids.Router]*ingress
-	timeQueries map[timeQuery]chan<- int64
+	mutex          sync.Mutex
+	connections    map[*connection]struct{}
+	ingresses      map[ids.Router]*ingress
+	witnessQueries map[witnessQuery]chan<- witnessAnswer
 }
 
 // trigger wakes a background loop. Signals that arrive during a round share the next.
@@ -117,7 +117,7 @@ func New(options Options) *Gateway {
 		sweepTrigger:   make(trigger, 1),
 		connections:    map[*connection]struct{}{},
 		ingresses:      map[ids.Router]*ingress{},
-		timeQueries:    map[timeQuery]chan<- int64{},
+		witnessQueries: map[witnessQuery]chan<- witnessAnswer{},
 	}
 	if g.logger == nil {
 		g.logger = slog.Default()

@@ -7,69 +7,71 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	maxTimeWitnessCount = 64
-	timeQueryTimeout    = 500 * time.Millisecond
+	maxWitnessCount     = 64
+	witnessQueryTimeout = 500 * time.Millisecond
 )
 
-// timeQuery is pending until its first reply, so that one router cannot answer for the others.
-type timeQuery struct {
+// witnessQuery is pending until its first reply, so that one router cannot answer for the others.
+type witnessQuery struct {
 	conn  *connection
 	nonce uint64
 }
 
-// QueryClusterTime asks enrolled routers for cluster time, and reports whether
-// any knew it. It returns the greatest answer plus the duration of the query,
-// so an error can only shorten a lease.
-func (g *Gateway) QueryClusterTime(ctx context.Context) (time.Time, bool) {
+type witnessAnswer struct {
+	router ids.Router
+	report *wirev1.WitnessReport
+}
+
+// QueryWitnesses asks enrolled routers for a report, and returns those that
+// arrive within witnessQueryTimeout. Their signatures are unverified.
+func (g *Gateway) QueryWitnesses(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 	witnesses := slices.DeleteFunc(g.listConnections(), func(conn *connection) bool { return conn.ingress == nil })
-	witnesses = witnesses[:min(len(witnesses), maxTimeWitnessCount)]
+	witnesses = witnesses[:min(len(witnesses), maxWitnessCount)]
 	var random [8]byte
 	rand.Read(random[:])
-	nonce, answers := binary.BigEndian.Uint64(random[:]), make(chan int64, len(witnesses))
+	nonce := binary.BigEndian.Uint64(random[:])
+	answers := make(chan witnessAnswer, len(witnesses))
 	g.mutex.Lock()
 	for _, conn := range witnesses {
-		g.timeQueries[timeQuery{conn, nonce}] = answers
+		g.witnessQueries[witnessQuery{conn, nonce}] = answers
 	}
 	g.mutex.Unlock()
 	defer func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		for _, conn := range witnesses {
-			delete(g.timeQueries, timeQuery{conn, nonce})
+			delete(g.witnessQueries, witnessQuery{conn, nonce})
 		}
 	}()
 
-	ctx, cancel := context.WithTimeout(ctx, timeQueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, witnessQueryTimeout)
 	defer cancel()
-	startedAt := time.Now()
 	for _, conn := range witnesses {
-		conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Time{Time: &wirev1.TimeRequest{Nonce: nonce}}})
+		conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Witness{Witness: &wirev1.WitnessRequest{Nonce: nonce}}})
 	}
-	var greatestMs int64
+	reports := make(map[ids.Router]*wirev1.WitnessReport)
 	for range witnesses {
 		select {
-		case timeMs := <-answers:
-			greatestMs = max(greatestMs, timeMs)
+		case answer := <-answers:
+			reports[answer.router] = answer.report
 		case <-ctx.Done():
 		}
 	}
-	if greatestMs == 0 {
-		return time.Time{}, false
-	}
-	return time.UnixMilli(greatestMs).Add(time.Since(startedAt)), true
+	return reports
 }
 
-func (g *Gateway) deliverTime(conn *connection, reply *wirev1.TimeReply) {
+func (g *Gateway) deliverWitnessReport(conn *connection, report *wirev1.WitnessReport) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	query := timeQuery{conn, reply.Nonce}
-	if answers := g.timeQueries[query]; answers != nil {
-		delete(g.timeQueries, query)
+	query := witnessQuery{conn, report.GetNonce()}
+	if answers := g.witnessQueries[query]; answers != nil {
+		delete(g.witnessQueries, query)
 		// The channel has room for one answer from each witness.
-		answers <- reply.TimeMs
+		answers <- witnessAnswer{conn.id, report}
 	}
 }

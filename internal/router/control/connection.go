@@ -119,8 +119,8 @@ func (p *Pool) runSession(ctx context.Context, address string) (answered bool, e
 			answered, trusted = true, hasClusterEpoch(body.Status)
 		case *wirev1.ControllerMessage_Config:
 			pendingConfig = body.Config
-		case *wirev1.ControllerMessage_Time:
-			p.answerTimeRequest(conn, body.Time)
+		case *wirev1.ControllerMessage_Witness:
+			p.answerWitnessRequest(current, body.Witness)
 		case *wirev1.ControllerMessage_Revoke:
 			if trusted {
 				p.options.Handler.HandleRevoke(current.id, body.Revoke)
@@ -156,7 +156,7 @@ func (p *Pool) addSession(conn *wire.Conn, identity pki.Peer) (*session, error) 
 	p.sessions = append(p.sessions, added)
 	p.sendLocked(added, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
 		Incarnation: uint64(p.options.Incarnation), Address: p.options.Address,
-		ClusterEpoch: state.ClusterEpoch(), DiskCounter: state.FindDiskCounter(id),
+		Witness: p.buildWitnessReport(id),
 	}}}, pendingRequest{})
 	return added, nil
 }
@@ -167,6 +167,8 @@ func (p *Pool) removeSession(removed *session) {
 	requests := removed.requests
 	removed.requests = map[uint64]pendingRequest{}
 	p.mutex.Unlock()
+	// The controller may have stopped, and its last counter is the one that detects an old disk.
+	p.options.State.FlushChanges()
 	for _, request := range requests {
 		request.handle(nil)
 	}
@@ -190,6 +192,7 @@ func (p *Pool) handleStatus(source *session, status *wirev1.Status, helloAt cloc
 		}
 	}
 	p.options.State.RecordDiskCounter(source.id, status.DiskCounter)
+	p.witness.ObserveStatus(source.id, status, now)
 	if source.minLatency == 0 {
 		source.recordLatency(clock.ReadProcessClock().Sub(helloAt))
 		p.options.Logger.Info("connected to controller", "controller_id", source.id, "log_index", status.Index)
@@ -212,12 +215,18 @@ func (p *Pool) handleConfig(config *wirev1.RouterConfig) {
 	}
 }
 
-func (p *Pool) answerTimeRequest(conn *wire.Conn, request *wirev1.TimeRequest) {
-	reply := &wirev1.TimeReply{Nonce: request.GetNonce()}
-	if estimate := p.ClusterTime(); !estimate.IsZero() {
-		reply.TimeMs = estimate.UnixMilli()
-	}
-	_ = conn.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Time{Time: reply}})
+// buildWitnessReport requires mutex.
+func (p *Pool) buildWitnessReport(receiver ids.Controller) *wirev1.WitnessReport {
+	state := p.options.State
+	return p.witness.BuildReport(receiver, state.ClusterEpoch(), state.FindDiskCounter(receiver), p.options.Clock.Now())
+}
+
+func (p *Pool) answerWitnessRequest(source *session, request *wirev1.WitnessRequest) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	report := p.buildWitnessReport(source.id)
+	report.Nonce = request.GetNonce()
+	p.sendLocked(source, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Witness{Witness: report}}, pendingRequest{})
 }
 
 func (p *Pool) handleReply(source *session, reply *wirev1.ControllerMessage) {

@@ -60,6 +60,7 @@ type Pool struct {
 	lastRequestID uint64
 	hedgeBudget   float64
 	callCount     int
+	witness       Witness
 	beacon        *wirev1.Beacon
 	// beaconReceivedAt is on options.Clock, which counts suspend.
 	beaconReceivedAt clock.Instant

@@ -117,6 +117,11 @@ func (s *StateStore) save() error {
 
 func (s *StateStore) requestSave() {
 	s.dirty = true
+	s.FlushChanges()
+}
+
+// FlushChanges starts saving any unsaved change, and does not wait.
+func (s *StateStore) FlushChanges() {
 	select {
 	case s.saveNow <- struct{}{}:
 	default:

@@ -136,8 +136,10 @@ type ClusterStatus struct {
 	NextControllerId uint32 `protobuf:"varint,13,opt,name=next_controller_id,json=nextControllerId,proto3" json:"next_controller_id,omitempty"`
 	// 0 if unknown.
 	ClusterTimeMs int64 `protobuf:"varint,14,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Cluster time minus the median wall clock of the reachable controllers. 0 if unknown.
+	ClusterTimeOffsetMs int64 `protobuf:"varint,20,opt,name=cluster_time_offset_ms,json=clusterTimeOffsetMs,proto3" json:"cluster_time_offset_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -268,6 +270,13 @@ func (x *ClusterStatus) GetClusterTimeMs() int64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetClusterTimeOffsetMs() int64 {
+	if x != nil {
+		return x.ClusterTimeOffsetMs
+	}
+	return 0
+}
+
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// -1 if unknown.
@@ -343,12 +352,16 @@ type MemberStatus struct {
 	Index uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// The rest is set for the controller that answered. The Go client fills it in
 	// for every member that it reaches.
-	Ready         bool   `protobuf:"varint,9,opt,name=ready,proto3" json:"ready,omitempty"`
-	Lease         *Lease `protobuf:"bytes,10,opt,name=lease,proto3" json:"lease,omitempty"`
-	RouterCount   uint32 `protobuf:"varint,11,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
-	CircuitCount  uint64 `protobuf:"varint,12,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ready        bool   `protobuf:"varint,9,opt,name=ready,proto3" json:"ready,omitempty"`
+	Lease        *Lease `protobuf:"bytes,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	RouterCount  uint32 `protobuf:"varint,11,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	CircuitCount uint64 `protobuf:"varint,12,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
+	// Why a voter takes no part in Raft: unverified_disk or diverged. Otherwise empty.
+	Suspension string `protobuf:"bytes,20,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// Whether the controller is deleted from the configuration, but not yet removed from Raft.
+	RemovalPending bool `protobuf:"varint,21,opt,name=removal_pending,json=removalPending,proto3" json:"removal_pending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -463,6 +476,20 @@ func (x *MemberStatus) GetCircuitCount() uint64 {
 		return x.CircuitCount
 	}
 	return 0
+}
+
+func (x *MemberStatus) GetSuspension() string {
+	if x != nil {
+		return x.Suspension
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetRemovalPending() bool {
+	if x != nil {
+		return x.RemovalPending
+	}
+	return false
 }
 
 type TransferLeaderRequest struct {
@@ -910,8 +937,10 @@ func (x *AuditEvent) GetCount() uint64 {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names of the controllers that remain. The operator attests that all others are off.
-	Survivors     []string `protobuf:"bytes,1,rep,name=survivors,proto3" json:"survivors,omitempty"`
-	DryRun        bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Survivors []string `protobuf:"bytes,1,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	DryRun    bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Recovers although a router reports that a controller has quorum.
+	IgnoreRouters bool `protobuf:"varint,3,opt,name=ignore_routers,json=ignoreRouters,proto3" json:"ignore_routers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +989,201 @@ func (x *RecoverRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetIgnoreRouters() bool {
+	if x != nil {
+		return x.IgnoreRouters
+	}
+	return false
+}
+
+type TrustDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDiskRequest) Reset() {
+	*x = TrustDiskRequest{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskRequest) ProtoMessage() {}
+
+func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
+func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+type TrustDiskResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the disk was verified already.
+	Changed       bool `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDiskResponse) Reset() {
+	*x = TrustDiskResponse{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskResponse) ProtoMessage() {}
+
+func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
+func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TrustDiskResponse) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
+type StepTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's wall clock, which must be within a minute of the controllers'.
+	WallMs        int64 `protobuf:"varint,1,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	DryRun        bool  `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepTimeRequest) Reset() {
+	*x = StepTimeRequest{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepTimeRequest) ProtoMessage() {}
+
+func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepTimeRequest.ProtoReflect.Descriptor instead.
+func (*StepTimeRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StepTimeRequest) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *StepTimeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type StepTimeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if cluster time is within a second of the wall clocks.
+	StepMs int64 `protobuf:"varint,1,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	// Cluster time after the step.
+	ClusterTimeMs int64 `protobuf:"varint,2,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepTimeResponse) Reset() {
+	*x = StepTimeResponse{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepTimeResponse) ProtoMessage() {}
+
+func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepTimeResponse.ProtoReflect.Descriptor instead.
+func (*StepTimeResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StepTimeResponse) GetStepMs() int64 {
+	if x != nil {
+		return x.StepMs
+	}
+	return 0
+}
+
+func (x *StepTimeResponse) GetClusterTimeMs() int64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new epoch. A dry run reports the one that would start.
@@ -986,7 +1210,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1222,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1235,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecoverResponse) GetClusterEpoch() uint64 {
@@ -1092,7 +1316,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
-	"\x10GetStatusRequest\"\xf2\x03\n" +
+	"\x10GetStatusRequest\"\xa7\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1111,11 +1335,12 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x12%\n" +
 	"\x0epending_blocks\x18\f \x03(\tR\rpendingBlocks\x12,\n" +
 	"\x12next_controller_id\x18\r \x01(\rR\x10nextControllerId\x12&\n" +
-	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\"r\n" +
+	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\x123\n" +
+	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\"r\n" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xce\x02\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\x97\x03\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1129,7 +1354,11 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05lease\x18\n" +
 	" \x01(\v2\x12.holdfast.v1.LeaseR\x05lease\x12!\n" +
 	"\frouter_count\x18\v \x01(\rR\vrouterCount\x12#\n" +
-	"\rcircuit_count\x18\f \x01(\x04R\fcircuitCount\"/\n" +
+	"\rcircuit_count\x18\f \x01(\x04R\fcircuitCount\x12\x1e\n" +
+	"\n" +
+	"suspension\x18\x14 \x01(\tR\n" +
+	"suspension\x12'\n" +
+	"\x0fremoval_pending\x18\x15 \x01(\bR\x0eremovalPending\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
@@ -1162,10 +1391,20 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"error_code\x18\x06 \x01(\tR\terrorCode\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x14\n" +
-	"\x05count\x18\t \x01(\x04R\x05count\"G\n" +
+	"\x05count\x18\t \x01(\x04R\x05count\"n\n" +
 	"\x0eRecoverRequest\x12\x1c\n" +
 	"\tsurvivors\x18\x01 \x03(\tR\tsurvivors\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\xa6\x03\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12%\n" +
+	"\x0eignore_routers\x18\x03 \x01(\bR\rignoreRouters\"\x12\n" +
+	"\x10TrustDiskRequest\"-\n" +
+	"\x11TrustDiskResponse\x12\x18\n" +
+	"\achanged\x18\x01 \x01(\bR\achanged\"C\n" +
+	"\x0fStepTimeRequest\x12\x17\n" +
+	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"S\n" +
+	"\x10StepTimeResponse\x12\x17\n" +
+	"\astep_ms\x18\x01 \x01(\x03R\x06stepMs\x12&\n" +
+	"\x0fcluster_time_ms\x18\x02 \x01(\x03R\rclusterTimeMs\"\xa6\x03\n" +
 	"\x0fRecoverResponse\x12#\n" +
 	"\rcluster_epoch\x18\x01 \x01(\x04R\fclusterEpoch\x12!\n" +
 	"\fadopted_from\x18\x02 \x01(\tR\vadoptedFrom\x12,\n" +
@@ -1177,16 +1416,18 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x11reachable_removed\x18\b \x03(\tR\x10reachableRemoved\x126\n" +
 	"\x17uncommitted_write_count\x18\t \x01(\rR\x15uncommittedWriteCount\x12\x14\n" +
 	"\x05index\x18\n" +
-	" \x01(\x04R\x05index2\x9f\x03\n" +
+	" \x01(\x04R\x05index2\xe8\x03\n" +
 	"\x0eClusterService\x12F\n" +
 	"\tGetStatus\x12\x1d.holdfast.v1.GetStatusRequest\x1a\x1a.holdfast.v1.ClusterStatus\x12Y\n" +
-	"\x0eTransferLeader\x12\".holdfast.v1.TransferLeaderRequest\x1a#.holdfast.v1.TransferLeaderResponse\x12_\n" +
+	"\x0eTransferLeader\x12\".holdfast.v1.TransferLeaderRequest\x1a#.holdfast.v1.TransferLeaderResponse\x12G\n" +
+	"\bStepTime\x12\x1c.holdfast.v1.StepTimeRequest\x1a\x1d.holdfast.v1.StepTimeResponse\x12_\n" +
 	"\x10RotateSigningKey\x12$.holdfast.v1.RotateSigningKeyRequest\x1a%.holdfast.v1.RotateSigningKeyResponse\x12@\n" +
 	"\x06Backup\x12\x1a.holdfast.v1.BackupRequest\x1a\x18.holdfast.v1.BackupChunk0\x01\x12G\n" +
 	"\n" +
-	"WatchAudit\x12\x1e.holdfast.v1.WatchAuditRequest\x1a\x17.holdfast.v1.AuditEvent0\x012T\n" +
+	"WatchAudit\x12\x1e.holdfast.v1.WatchAuditRequest\x1a\x17.holdfast.v1.AuditEvent0\x012\xa0\x01\n" +
 	"\fLocalService\x12D\n" +
-	"\aRecover\x12\x1b.holdfast.v1.RecoverRequest\x1a\x1c.holdfast.v1.RecoverResponse2[\n" +
+	"\aRecover\x12\x1b.holdfast.v1.RecoverRequest\x1a\x1c.holdfast.v1.RecoverResponse\x12J\n" +
+	"\tTrustDisk\x12\x1d.holdfast.v1.TrustDiskRequest\x1a\x1e.holdfast.v1.TrustDiskResponse2[\n" +
 	"\fBlockService\x12K\n" +
 	"\vShareBlocks\x12\x1a.holdfast.v1.PendingBlocks\x1a .holdfast.v1.ShareBlocksResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
@@ -1202,7 +1443,7 @@ func file_holdfast_v1_api_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_cluster_proto_rawDescData
 }
 
-var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*ShareBlocksResponse)(nil),      // 0: holdfast.v1.ShareBlocksResponse
 	(*GetStatusRequest)(nil),         // 1: holdfast.v1.GetStatusRequest
@@ -1218,31 +1459,39 @@ var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*WatchAuditRequest)(nil),        // 11: holdfast.v1.WatchAuditRequest
 	(*AuditEvent)(nil),               // 12: holdfast.v1.AuditEvent
 	(*RecoverRequest)(nil),           // 13: holdfast.v1.RecoverRequest
-	(*RecoverResponse)(nil),          // 14: holdfast.v1.RecoverResponse
-	(*PendingBlock)(nil),             // 15: holdfast.v1.PendingBlock
-	(*PendingBlocks)(nil),            // 16: holdfast.v1.PendingBlocks
+	(*TrustDiskRequest)(nil),         // 14: holdfast.v1.TrustDiskRequest
+	(*TrustDiskResponse)(nil),        // 15: holdfast.v1.TrustDiskResponse
+	(*StepTimeRequest)(nil),          // 16: holdfast.v1.StepTimeRequest
+	(*StepTimeResponse)(nil),         // 17: holdfast.v1.StepTimeResponse
+	(*RecoverResponse)(nil),          // 18: holdfast.v1.RecoverResponse
+	(*PendingBlock)(nil),             // 19: holdfast.v1.PendingBlock
+	(*PendingBlocks)(nil),            // 20: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
-	15, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
+	19, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
 	3,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
 	4,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
 	3,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
 	1,  // 4: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
 	5,  // 5: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	7,  // 6: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	9,  // 7: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	11, // 8: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	13, // 9: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	16, // 10: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	2,  // 11: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	6,  // 12: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	8,  // 13: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	10, // 14: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	12, // 15: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	14, // 16: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	0,  // 17: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	16, // 6: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
+	7,  // 7: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	9,  // 8: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	11, // 9: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	13, // 10: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	14, // 11: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
+	20, // 12: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 13: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	6,  // 14: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	17, // 15: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
+	8,  // 16: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	10, // 17: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	12, // 18: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	18, // 19: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	15, // 20: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
+	0,  // 21: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -1260,7 +1509,7 @@ func file_holdfast_v1_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_cluster_proto_rawDesc), len(file_holdfast_v1_api_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -30,7 +30,7 @@ const (
 type ApplyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 128 bytes. A retry with the same ID returns the first result for at
-	// least an hour. If empty, the request cannot be retried safely.
+	// least an hour, or CONFLICT if transaction differs. If empty, the request cannot be retried safely.
 	RequestId   string       `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Transaction *Transaction `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// Evaluates the transaction against this controller's state and changes nothing.
@@ -161,8 +161,10 @@ func (x *ApplyResponse) GetResult() *TransactionResult {
 }
 
 type ResolveRequestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Time since this identity first sent the request, if the caller knows it.
+	AgeMs         *int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3,oneof" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,13 +206,22 @@ func (x *ResolveRequestRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *ResolveRequestRequest) GetAgeMs() int64 {
+	if x != nil && x.AgeMs != nil {
+		return *x.AgeMs
+	}
+	return 0
+}
+
 type ResolveRequestResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If false the request changed nothing and never will.
+	// If false, and unknown_reason is empty, the request changed nothing and never will.
 	Applied bool   `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Index   uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// Why the request was rejected, if it reached the log.
-	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// If set, the request cannot apply from now on, and this says why it may have applied earlier.
+	UnknownReason string `protobuf:"bytes,4,opt,name=unknown_reason,json=unknownReason,proto3" json:"unknown_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +275,13 @@ func (x *ResolveRequestResponse) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *ResolveRequestResponse) GetUnknownReason() string {
+	if x != nil {
+		return x.UnknownReason
+	}
+	return ""
 }
 
 type ListRequest struct {
@@ -1059,14 +1077,17 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\rApplyResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregion_durable\x18\x02 \x01(\bR\rregionDurable\x126\n" +
-	"\x06result\x18\x03 \x01(\v2\x1e.holdfast.v1.TransactionResultR\x06result\"6\n" +
+	"\x06result\x18\x03 \x01(\v2\x1e.holdfast.v1.TransactionResultR\x06result\"]\n" +
 	"\x15ResolveRequestRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\tR\trequestId\"r\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
+	"\x06age_ms\x18\x02 \x01(\x03H\x00R\x05ageMs\x88\x01\x01B\t\n" +
+	"\a_age_ms\"\x99\x01\n" +
 	"\x16ResolveRequestResponse\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\bR\aapplied\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\"\xb7\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12%\n" +
+	"\x0eunknown_reason\x18\x04 \x01(\tR\runknownReason\"\xb7\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x05kinds\x18\x01 \x03(\x0e2\x11.holdfast.v1.KindR\x05kinds\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1208,6 +1229,7 @@ func file_holdfast_v1_api_config_proto_init() {
 	file_holdfast_v1_api_device_proto_init()
 	file_holdfast_v1_config_proto_init()
 	file_holdfast_v1_error_proto_init()
+	file_holdfast_v1_api_config_proto_msgTypes[2].OneofWrappers = []any{}
 	file_holdfast_v1_api_config_proto_msgTypes[6].OneofWrappers = []any{
 		(*CreateEnrollmentRequest_Name)(nil),
 		(*CreateEnrollmentRequest_Reference)(nil),

@@ -64,6 +64,10 @@ func (m *ResolveRequestRequest) CloneVT() *ResolveRequestRequest {
 	}
 	r := new(ResolveRequestRequest)
 	r.RequestId = m.RequestId
+	if rhs := m.AgeMs; rhs != nil {
+		tmpVal := *rhs
+		r.AgeMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -83,6 +87,7 @@ func (m *ResolveRequestResponse) CloneVT() *ResolveRequestResponse {
 	r.Applied = m.Applied
 	r.Index = m.Index
 	r.Error = m.Error.CloneVT()
+	r.UnknownReason = m.UnknownReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,6 +453,9 @@ func (this *ResolveRequestRequest) EqualVT(that *ResolveRequestRequest) bool {
 	if this.RequestId != that.RequestId {
 		return false
 	}
+	if p, q := this.AgeMs, that.AgeMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -471,6 +479,9 @@ func (this *ResolveRequestResponse) EqualVT(that *ResolveRequestResponse) bool {
 		return false
 	}
 	if !this.Error.EqualVT(that.Error) {
+		return false
+	}
+	if this.UnknownReason != that.UnknownReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1079,6 +1090,11 @@ func (m *ResolveRequestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AgeMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -1118,6 +1134,13 @@ func (m *ResolveRequestResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnknownReason) > 0 {
+		i -= len(m.UnknownReason)
+		copy(dAtA[i:], m.UnknownReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnknownReason)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
@@ -1932,6 +1955,9 @@ func (m *ResolveRequestRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AgeMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1950,6 +1976,10 @@ func (m *ResolveRequestResponse) SizeVT() (n int) {
 	}
 	if m.Error != nil {
 		l = m.Error.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UnknownReason)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2634,6 +2664,26 @@ func (m *ResolveRequestRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2767,6 +2817,38 @@ func (m *ResolveRequestResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 			if err := m.Error.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnknownReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -62,7 +62,7 @@ func (c *Core) requestCatchUp() {
 	var source *peer
 	for _, peer := range c.peers {
 		// A peer without quorum may be about to be fenced, and an empty disk that copied it would be too.
-		if !c.isReachable(peer) || peer.index <= tail.index || tail.index == 0 && !peer.status.Quorum {
+		if !c.isReachable(peer) || c.differsFrom(peer.id) || peer.index <= tail.index || tail.index == 0 && !peer.status.Quorum {
 			continue
 		}
 		if source == nil || peer.catchUpAskedAt < source.catchUpAskedAt {
@@ -81,7 +81,8 @@ func (c *Core) requestCatchUp() {
 func (c *Core) answerCatchUp(sender *peer, request *peerv1.CatchUpRequest) {
 	after, reply := position{request.GetAfterIndex(), request.GetAfterTerm()}, new(peerv1.CatchUpReply)
 	switch {
-	case after.index >= c.served.Index:
+	// Only a recent Status shows that the sender's history is a prefix of this one.
+	case after.index >= c.served.Index || !c.isReachable(sender):
 	case after.index < c.history.base.index:
 		reply.NeedsSnapshot = true
 	case c.history.findAtOrBefore(after.index) != after:
@@ -101,6 +102,8 @@ func (c *Core) answerCatchUp(sender *peer, request *peerv1.CatchUpRequest) {
 func (c *Core) handleCatchUpReply(sender *peer, reply *peerv1.CatchUpReply) {
 	state := &c.catchUp
 	switch {
+	case reply.GetDiverged() && GetEpochNumber(c.history.getTail().index) == c.disk.metadata.Epoch.GetNumber():
+		c.recordDivergence(sender)
 	case reply.GetDiverged():
 		c.fence("it holds committed entries that the recovered cluster lacks")
 	case reply.GetNeedsSnapshot() && !state.fetching:
@@ -134,7 +137,7 @@ func (c *Core) HandleFetched(header *peerv1.SnapshotHeader, size int, err error)
 		c.config.Logger.Warn("snapshot transfer failed", "error", err)
 		return
 	}
-	if state.fetchEpochTag != c.EpochTag() || c.isSuspended() || header.Index <= c.history.getTail().index {
+	if state.fetchEpochTag != c.EpochTag() || c.isSuspended() || c.isDiverged() || header.Index <= c.history.getTail().index {
 		return
 	}
 	c.config.Logger.Info("copied a peer's snapshot", "log_index", header.Index, "size", size)

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
@@ -13,8 +15,10 @@ const (
 	maxSlew = int64(TickInterval / 1000)
 	// timeQueryInterval spaces the questions to witnesses, and bounds a reply's round trip.
 	timeQueryInterval = 500 * time.Millisecond
-	// maxRouterDisagreement is how far routers may move a cold start from three or more wall clocks.
-	maxRouterDisagreement = int64(time.Minute)
+	// maxClockDisagreement is the greatest difference at which two clocks confirm each other.
+	maxClockDisagreement = time.Minute
+	// minTimeStep is the least offset that is stepped and not left to the slew.
+	minTimeStep = time.Second
 )
 
 type timeSource uint8
@@ -31,9 +35,10 @@ type timeState struct {
 	origin int64
 	source timeSource
 
-	queryNonce      uint64
-	querySentAt     clock.Instant
-	queryingRouters bool
+	queryNonce  uint64
+	querySentAt clock.Instant
+	// hasWallConflict means that a cold start waits, because its only two wall clocks disagree.
+	hasWallConflict bool
 }
 
 // getClusterTime returns the time to hand to peers in Unix nanoseconds, or 0.
@@ -53,6 +58,7 @@ func (c *Core) adjustTime(peerTime int64, sentAt, answeredAt clock.Instant) {
 		c.resumeAfterReboot(highest + int64(c.now))
 	}
 	c.time.origin = min(max(c.time.origin, lowest), highest)
+	c.applyTimeStep()
 }
 
 func (c *Core) tickTime() {
@@ -73,8 +79,8 @@ func (c *Core) tickTime() {
 		c.sendMessage(peer, &peerv1.Message{Body: &peerv1.Message_TimeRequest{TimeRequest: &peerv1.TimeRequest{Nonce: c.time.queryNonce}}})
 	}
 	// Later answers can only raise the age, so the question is repeated while more routers reconnect.
-	if !c.time.queryingRouters && (c.time.source == timeUnknown || c.uptime < witnessWait) {
-		c.time.queryingRouters, c.effects.QueryRouters = true, true
+	if c.time.source == timeUnknown || c.uptime < witnessWait {
+		c.queryRouters()
 	}
 }
 
@@ -96,15 +102,11 @@ func (c *Core) handleTimeReply(sender *peer, reply *peerv1.TimeReply, peerTime i
 	c.adjustTime(peerTime, c.time.querySentAt, c.now)
 }
 
-// HandleRouterTime completes Effects.QueryRouters. upperBound is at least the
-// cluster time at answeredAt, or the zero Time if no router knows it.
-func (c *Core) HandleRouterTime(upperBound time.Time, answeredAt clock.Instant) {
-	c.readClock()
-	c.time.queryingRouters = false
-	if upperBound.IsZero() || c.time.source == timeFromCluster {
+// adoptRouterTime takes an upper bound on timeState.origin.
+func (c *Core) adoptRouterTime(origin int64) {
+	if c.time.source == timeFromCluster {
 		return
 	}
-	origin := upperBound.UnixNano() - int64(answeredAt)
 	current := origin + int64(c.now)
 	if current < c.disk.metadata.Renewal.GetTimeNs() || c.time.source == timeFromRouters && origin <= c.time.origin {
 		return
@@ -125,20 +127,75 @@ func (c *Core) advanceWall(wallMs int64, readAt clock.Instant) int64 {
 	return wallMs*int64(time.Millisecond) + int64(c.now.Sub(readAt))
 }
 
-func (c *Core) slewTime() {
+// confirmEachOther compares two times in Unix nanoseconds.
+func confirmEachOther(a, b int64) bool { return time.Duration(a-b).Abs() < maxClockDisagreement }
+
+// listWalls returns the wall clocks of this member and its reachable peers, in Unix nanoseconds.
+func (c *Core) listWalls() []int64 {
 	walls := append(make([]int64, 0, 8), c.config.Clock.Wall().UnixNano())
 	for _, peer := range c.peers {
 		if c.isReachable(peer) {
 			walls = append(walls, c.advanceWall(peer.status.WallMs, peer.heardAt))
 		}
 	}
-	c.time.origin += min(max(selectMedian(walls)-c.getClusterTime(), -maxSlew), maxSlew)
+	return walls
+}
+
+// measureTimeOffset returns cluster time minus the median wall clock, or 0 if cluster time is unknown.
+func (c *Core) measureTimeOffset() time.Duration {
+	if c.time.source != timeFromCluster {
+		return 0
+	}
+	return time.Duration(c.getClusterTime() - selectMedian(c.listWalls()))
+}
+
+func (c *Core) slewTime() {
+	c.time.origin -= min(max(int64(c.measureTimeOffset()), -maxSlew), maxSlew)
+}
+
+// PlanTimeStep returns how far a KindStepTime request would move cluster time, and the
+// resulting time. The caller's wall clock and a majority of the controllers' must confirm it.
+func (c *Core) PlanTimeStep(callerWall time.Time) (step time.Duration, target time.Time, err error) {
+	c.readClock()
+	for _, controller := range c.served.Controllers {
+		peer := c.findPeer(ids.Controller(controller.Id))
+		// A member that missed the step would judge tokens and expire request IDs by the old time.
+		if peer != nil && (!c.isReachable(peer) || peer.status.Digest == nil) {
+			return 0, time.Time{}, apierror.New(apierror.Conflict, "a step needs every controller, and %q is unreachable or runs an older release", controller.Name)
+		}
+	}
+	walls := c.listWalls()
+	median, controllerCount := selectMedian(walls), len(walls)
+	confirmingCount := len(slices.DeleteFunc(walls, func(wall int64) bool { return !confirmEachOther(wall, median) }))
+	target = time.Unix(0, median).UTC()
+	step = -c.measureTimeOffset()
+	switch {
+	case confirmingCount <= controllerCount/2:
+		err = apierror.New(apierror.Conflict, "only %d of %d wall clocks are within %s of their median=%s; synchronize them first",
+			confirmingCount, controllerCount, maxClockDisagreement, target.Format(time.RFC3339))
+	case callerWall.Sub(target).Abs() >= maxClockDisagreement:
+		err = apierror.New(apierror.Conflict, "the caller's wall clock shows %s and the controllers' %s, expected a difference below %s",
+			callerWall.UTC().Format(time.RFC3339), target.Format(time.RFC3339), maxClockDisagreement)
+	case step.Abs() < minTimeStep:
+		step = 0
+	case step < 0:
+		err = apierror.New(apierror.Conflict, "cluster time is ahead of the wall clocks by offset=%s, and a step back would extend sessions and could undo blocks; "+
+			"it slews back by 3.6s an hour", -step.Round(time.Second))
+	}
+	return step, target, err
+}
+
+// applyTimeStep keeps cluster time at or after the last committed step.
+func (c *Core) applyTimeStep() {
+	if c.time.source == timeFromCluster && c.served.SteppedToMs != 0 {
+		c.time.origin = max(c.time.origin, c.served.SteppedToMs*int64(time.Millisecond)-int64(c.now))
+	}
 }
 
 // coldStartTime sets cluster time once no reachable controller knows it.
 func (c *Core) coldStartTime() {
 	// A cluster's first start has no witness to wait for.
-	isRestart := c.witness.gap.Start != 0 || c.disk.metadata.Epoch != nil
+	isRestart := !c.witness.isFirstStart() || c.disk.metadata.Epoch != nil
 	if isRestart && c.uptime < witnessWait || c.countSpareVoters(nil) < 0 {
 		return
 	}
@@ -155,8 +212,14 @@ func (c *Core) coldStartTime() {
 		return
 	}
 	start := selectMedian(walls)
+	// Where a third wall clock exists, a single wrong one must not decide.
+	isUnconfirmed := len(walls) == 1 && c.countVoters(isAnyMember) > 1 || len(walls) == 2 && !confirmEachOther(walls[0], walls[1])
+	c.time.hasWallConflict = isUnconfirmed && c.time.source == timeUnknown && len(c.served.Controllers) >= 3
+	if c.time.hasWallConflict {
+		return
+	}
 	if routerTime := c.time.origin + int64(c.now); c.time.source == timeFromRouters &&
-		(len(walls) < 3 || max(routerTime-start, start-routerTime) < maxRouterDisagreement) {
+		(len(walls) < 3 || confirmEachOther(routerTime, start)) {
 		start = routerTime
 	}
 	c.time.origin, c.time.source = max(start, c.disk.metadata.Renewal.GetTimeNs())-int64(c.now), timeFromCluster

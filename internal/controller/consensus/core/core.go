@@ -79,7 +79,7 @@ type Effects struct {
 	Tasks []Task
 	// FetchFrom, if nonzero, is the peer whose snapshot is copied, which ends with HandleFetched.
 	FetchFrom ids.Controller
-	// QueryRouters asks routers for cluster time, and ends with HandleRouterTime.
+	// QueryRouters asks routers for a report, and ends with HandleRouterReports.
 	QueryRouters bool
 	// Peers, if not nil, replaces the controllers that the transport accepts and dials.
 	Peers []*wirev1.ControllerInfo
@@ -91,8 +91,10 @@ type Core struct {
 	// now is read at the start of each input.
 	now clock.Instant
 	// uptime counts ticks, so a pause does not shorten the time that others get to connect.
-	uptime  time.Duration
-	effects Effects
+	uptime time.Duration
+	// tickedAt is the last Tick, and resumedAt the last one that followed a pause of this process.
+	tickedAt, resumedAt clock.Instant
+	effects             Effects
 
 	disk    diskState
 	history history
@@ -101,6 +103,7 @@ type Core struct {
 	raft     *raft.RawNode
 	election electionState
 	witness  witnessState
+	routers  routerState
 	time     timeState
 	renewal  renewalState
 	requests requestState
@@ -110,8 +113,9 @@ type Core struct {
 	peers        []*peer
 	nextStatusAt clock.Instant
 	// joinToken identifies this attempt to obtain a Raft ID.
-	joinToken       uint64
-	nextReconcileAt clock.Instant
+	joinToken         uint64
+	nextReconcileAt   clock.Instant
+	nextHashRestartAt clock.Instant
 
 	// served is the latest report of the replica.
 	served replica.Report
@@ -143,6 +147,9 @@ func New(config Config, state *peerv1.LogBatch) (*Core, error) {
 		return nil, err
 	}
 	c.nextStatusAt = c.now
+	c.tickedAt = c.now
+	c.resumedAt = never
+	c.routers = routerState{queriedAt: never, timeOrigins: make(map[ids.Router]int64)}
 	c.election.leaderContactAt = never
 	c.joinToken = c.drawNonce()
 	if err := c.loadLog(state); err != nil {
@@ -174,6 +181,10 @@ func (c *Core) readClock() { c.now = c.config.Clock.Now() }
 func (c *Core) Tick() {
 	c.readClock()
 	c.uptime += TickInterval
+	if c.now.Sub(c.tickedAt) >= minPauseDuration {
+		c.resumedAt = c.now
+	}
+	c.tickedAt = c.now
 	c.expireRequests()
 	if c.isSuspended() {
 		return
@@ -181,7 +192,9 @@ func (c *Core) Tick() {
 	c.verifyDisk()
 	c.tickRaft()
 	c.tickTime()
+	c.checkMissedTime()
 	c.reconcileMembers()
+	c.alignHashBase()
 	c.requestCatchUp()
 	c.advanceRecovery()
 	if c.now >= c.nextStatusAt {
@@ -211,7 +224,7 @@ func (c *Core) Receive(message Message) {
 		return
 	}
 	// A peer's Status may prove that this disk is old, so it precedes everything else.
-	if sender.status == nil {
+	if sender.status == nil || c.differsFrom(sender.id) {
 		return
 	}
 	switch content := body.Body.(type) {
@@ -249,6 +262,7 @@ func (c *Core) HandleApplied(report replica.Report) {
 	if continuation != nil {
 		continuation()
 	}
+	c.applyTimeStep()
 	c.notifyOrigins(report.Origins)
 	c.renewLease()
 	c.resolveWrites(report.Outcomes)

@@ -73,6 +73,7 @@ func (c *Core) buildCounter() *wirev1.DiskCounter {
 		ClusterEpoch: c.disk.metadata.Epoch.GetNumber(),
 		RaftId:       c.disk.metadata.RaftId,
 		Counter:      c.disk.hardState.DiskCounter,
+		Voting:       c.witness.verified,
 	}
 }
 
@@ -82,6 +83,7 @@ func (c *Core) startBatch() {
 		return
 	}
 	disk.hardState.DiskCounter++
+	c.advanceVouchCounter()
 	batch := &peerv1.LogBatch{HardState: disk.hardState.CloneVT(), Entries: disk.entries, Overlay: disk.overlay}
 	if disk.needsRewrite || disk.metadataRecordCount >= maxMetadataRecords {
 		disk.metadataRecordCount = 0
@@ -122,6 +124,9 @@ func (c *Core) HandleWritten(err error) {
 		c.config.Logger.Info("log writes resumed")
 	}
 	disk.failed, disk.counter = false, counter
+	if counter.Voting {
+		c.witness.recentCounters = append(c.witness.recentCounters, timedCounter{counter.Counter, c.now})
+	}
 	for _, continuation := range continuations {
 		continuation()
 	}

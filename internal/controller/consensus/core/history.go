@@ -19,6 +19,11 @@ const (
 
 type position struct{ index, term uint64 }
 
+// isBehind compares the ends of two logs by Raft's rule.
+func (p position) isBehind(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
 func getPosition(entry *peerv1.Entry) position { return position{entry.Index, entry.Term} }
 
 // history holds the recent committed entries, whether Raft or a peer supplied

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
@@ -22,6 +23,8 @@ func (c *Core) findMember(id ids.Controller) *peerv1.Member {
 	return nil
 }
 
+func isAnyMember(*peerv1.Member) bool { return true }
+
 func (c *Core) countVoters(matches func(*peerv1.Member) bool) int {
 	count := 0
 	for _, member := range c.log.membership.GetMembers() {
@@ -32,16 +35,43 @@ func (c *Core) countVoters(matches func(*peerv1.Member) bool) int {
 	return count
 }
 
-// isIntact reports whether member is reachable and still holds its Raft ID.
+// isIntact reports whether member is reachable, still holds its Raft ID and is not suspended.
 func (c *Core) isIntact(member *peerv1.Member) bool {
+	if member.RaftId == c.disk.metadata.RaftId {
+		return c.getSuspension() == peerv1.Suspension_SUSPENSION_NONE
+	}
 	peer := c.findPeer(getController(member.RaftId))
-	return member.RaftId == c.disk.metadata.RaftId || c.isReachable(peer) && peer.status.RaftId == member.RaftId
+	return c.isReachable(peer) && peer.status.RaftId == member.RaftId && peer.status.Suspension == peerv1.Suspension_SUSPENSION_NONE
 }
 
 // countSpareVoters returns the intact voters beyond a majority, as if excluded were not a member.
 func (c *Core) countSpareVoters(excluded *peerv1.Member) int {
 	voterCount := c.countVoters(func(member *peerv1.Member) bool { return member != excluded })
 	return c.countVoters(func(member *peerv1.Member) bool { return member != excluded && c.isIntact(member) }) - (voterCount/2 + 1)
+}
+
+// CheckRemoval returns an error if the voters that remain without the named controllers
+// have no reachable majority. The leader would then keep them as voters.
+func (c *Core) CheckRemoval(names []string) error {
+	c.readClock()
+	removesVoter := false
+	var reachable, unreachable []string
+	for _, member := range c.log.membership.GetMembers() {
+		switch controller := findController(c.served.Controllers, getController(member.RaftId)); {
+		case controller == nil || member.Learner:
+		case slices.Contains(names, controller.Name):
+			removesVoter = true
+		case c.isIntact(member):
+			reachable = append(reachable, controller.Name)
+		default:
+			unreachable = append(unreachable, controller.Name)
+		}
+	}
+	if removesVoter && len(unreachable) > 0 && len(reachable) <= len(unreachable) {
+		return apierror.New(apierror.Conflict, "removing %q would leave no majority: reachable_voters=%q unreachable_voters=%q; start or remove an unreachable voter first",
+			names, reachable, unreachable)
+	}
+	return nil
 }
 
 // isCurrent reports whether member is a peer that has recently renewed its lease.

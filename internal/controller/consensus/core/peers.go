@@ -31,6 +31,10 @@ type peer struct {
 	index uint64
 	// counter is the greatest heard, in any process.
 	counter *wirev1.DiskCounter
+	// votingCounter is the greatest with Voting set that this process has heard.
+	votingCounter *wirev1.DiskCounter
+	// firstLogEnd is the end of the peer's log in its first Status of this cluster epoch and process.
+	firstLogEnd position
 
 	// rival means that the peer's last Status had another epoch of the same number.
 	rival bool
@@ -134,6 +138,18 @@ func (c *Core) sendStatus(receiver *peer) {
 		YourRaftId:     member.GetRaftId(),
 		YourJoinToken:  member.GetJoinToken(),
 		NextGeneration: c.log.membership.GetNextGeneration(),
+
+		YourVotingCounter:  receiver.votingCounter,
+		YourHistoryDiffers: c.differsFrom(receiver.id),
+		Digest:             c.served.Digest.Summarize(),
+		Term:               c.disk.hardState.Term,
+		Suspension:         c.getSuspension(),
+	}
+	// Only a voter can win the election that a receiver may hold back for this log.
+	if own := c.findMember(c.config.Self); getRole(own, metadata.RaftId) == RoleVoter {
+		logEnd := c.log.getEnd()
+		status.LastLogIndex = logEnd.index
+		status.LastLogTerm = logEnd.term
 	}
 	if c.canJoin() {
 		status.JoinToken = c.joinToken
@@ -143,11 +159,17 @@ func (c *Core) sendStatus(receiver *peer) {
 
 func (c *Core) handleStatus(sender *peer, status *peerv1.Status) {
 	wasReachable := c.isReachable(sender)
-	c.checkWitness(status.YourCounter)
+	if sender.status == nil || status.RaftId != sender.status.RaftId {
+		sender.firstLogEnd = position{status.LastLogIndex, status.LastLogTerm}
+	}
 	sender.status, sender.heardAt, sender.index = status, c.now, status.Index
-	c.observeMembership(status)
-	c.verifyDisk()
-	c.observePeerIndex(sender, status.Index)
+	c.compareHistories(sender, status)
+	if !c.isDiverged() {
+		c.checkWitness(status.YourCounter, status.YourVotingCounter)
+		c.observeMembership(status)
+		c.verifyDisk()
+		c.observePeerIndex(sender, status.Index)
+	}
 	if !wasReachable {
 		c.sendStatus(sender)
 	}

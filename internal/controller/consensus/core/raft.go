@@ -110,7 +110,7 @@ func (c *Core) tickRaft() {
 	}
 	c.resetElectionTimer(electionTimeout)
 	_ = c.raft.ForgetLeader()
-	if member := c.findMember(c.config.Self); member != nil && !member.Learner && !c.isDiskStalled() {
+	if member := c.findMember(c.config.Self); member != nil && !member.Learner && !c.isDiskStalled() && c.mayElect(c.log.getEnd()) {
 		_ = c.raft.Campaign()
 	}
 }
@@ -144,6 +144,10 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgTimeoutNow:
 		// Their replies would queue without bound behind the stalled batch.
 		if c.isDiskStalled() {
+			return
+		}
+		isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+		if isVoteRequest && !c.mayElect(position{message.GetIndex(), message.GetLogTerm()}) {
 			return
 		}
 	case raftpb.MsgReadIndex:

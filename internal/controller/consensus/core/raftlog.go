@@ -44,6 +44,13 @@ func (l *raftLog) getLastIndex() uint64 {
 	return index
 }
 
+func (l *raftLog) getEnd() position {
+	index := l.getLastIndex()
+	term, err := l.Term(index)
+	assertNoError(err)
+	return position{index, term}
+}
+
 // reset empties the log. The Raft node keeps its pointer to l.
 func (l *raftLog) reset(base position, membership *peerv1.Membership) {
 	l.MemoryStorage, l.scheduled, l.membership = raft.NewMemoryStorage(), base, membership

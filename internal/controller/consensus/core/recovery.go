@@ -20,7 +20,21 @@ const (
 	// recoveryTimeout bounds collecting the survivors' logs, unless a snapshot is being copied.
 	recoveryTimeout = 10 * time.Second
 	tailRetryDelay  = time.Second
+	// liveLeaseAge is the lease age below which a router's report shows a live leader.
+	liveLeaseAge = 2 * time.Second
+	// routerRetryDelay spaces the questions while routers still report a leader.
+	routerRetryDelay = 100 * time.Millisecond
 )
+
+// RecoveryOptions configures Recover.
+type RecoveryOptions struct {
+	// Survivors names the remaining controllers, this one included.
+	Survivors []string
+	// DryRun only reports what would be adopted.
+	DryRun bool
+	// IgnoreRouters recovers although a router reports a controller with quorum.
+	IgnoreRouters bool
+}
 
 // RecoveryReport describes a forced recovery, or what one would do.
 type RecoveryReport struct {
@@ -54,6 +68,8 @@ type recoveryState struct {
 	startedAt clock.Instant
 	deadline  clock.Instant
 	epochTag  uint64
+	// routersAgree means that no router reported a leader when asked after startedAt, or that routers are ignored.
+	routersAgree bool
 
 	// replies holds the other survivors' logs after the position after.
 	nonce   uint64
@@ -65,16 +81,16 @@ type recoveryState struct {
 // Recover starts a new cluster epoch from the most up-to-date log among the
 // named survivors, with this controller as its sole voter. The others then
 // rejoin. done is called exactly once, like Request.Done.
-func (c *Core) Recover(names []string, dryRun bool, done func(RecoveryReport, error)) {
+func (c *Core) Recover(options RecoveryOptions, done func(RecoveryReport, error)) {
 	c.readClock()
-	survivors, err := c.resolveSurvivors(names)
+	survivors, err := c.resolveSurvivors(options.Survivors)
 	if err != nil {
 		done(RecoveryReport{}, err)
 		return
 	}
 	c.recovery = &recoveryState{
 		self:      findController(c.served.Controllers, c.config.Self),
-		survivors: survivors, dryRun: dryRun, done: done, epochTag: c.EpochTag(),
+		survivors: survivors, dryRun: options.DryRun, routersAgree: options.IgnoreRouters, done: done, epochTag: c.EpochTag(),
 		startedAt: c.now, deadline: c.now.Add(recoveryTimeout), askedAt: never,
 	}
 	c.advanceRecovery()
@@ -97,7 +113,11 @@ func (c *Core) resolveSurvivors(names []string) ([]ids.Controller, error) {
 		if i < 0 {
 			return nil, apierror.New(apierror.InvalidArgument, "survivor %q is not a controller of this cluster", name)
 		}
-		if id := ids.Controller(c.served.Controllers[i].Id); !slices.Contains(survivors, id) {
+		id := ids.Controller(c.served.Controllers[i].Id)
+		if c.differsFrom(id) {
+			return nil, apierror.New(apierror.Conflict, "survivor %q has another committed history than this controller; name the controllers of one side", name)
+		}
+		if !slices.Contains(survivors, id) {
 			survivors = append(survivors, id)
 		}
 	}
@@ -114,6 +134,28 @@ func (c *Core) checkQuorumLost() error {
 		return apierror.New(apierror.Conflict, "recovery is refused because a majority of voters is reachable and will elect a leader")
 	}
 	return nil
+}
+
+// checkRoutersForLeader refuses the recovery while a router hears a controller that renews its
+// lease. Routers connect to every controller, so they see a majority that the survivors cannot reach.
+func (c *Core) checkRoutersForLeader(reports []RouterReport) {
+	recovery := c.recovery
+	if recovery == nil || recovery.routersAgree || c.routers.queriedAt < recovery.startedAt || c.uptime < witnessWait {
+		return
+	}
+	var objectors []ids.Router
+	for _, report := range reports {
+		if report.LeaseAgeMs != nil && *report.LeaseAgeMs < liveLeaseAge.Milliseconds() {
+			objectors = append(objectors, report.Router)
+		}
+	}
+	recovery.routersAgree = len(objectors) == 0
+	if !recovery.routersAgree && c.now.Sub(recovery.startedAt) >= recoveryGracePeriod {
+		c.failRecovery(apierror.New(apierror.Conflict, "recovery is refused because %d of %d routers, such as router_id=%d, hear a controller that has quorum. "+
+			"A recovery would lose its writes: repair the network between the controllers, or switch that majority off. If the routers are wrong, pass --ignore-routers",
+			len(objectors), len(reports), slices.Min(objectors)))
+	}
+	c.advanceRecovery()
 }
 
 func (c *Core) advanceRecovery() {
@@ -136,9 +178,14 @@ func (c *Core) advanceRecovery() {
 		return
 	}
 	missing := c.collectTails()
+	// A process that has just started cannot yet tell whether a leader exists, and routers may not have connected.
+	hasWaited := c.uptime >= witnessWait
 	switch {
-	// A process that has just started cannot yet tell whether a leader exists.
-	case missing == 0 && c.served.Index == recovery.after.index && c.uptime >= witnessWait && !c.isDiskStalled():
+	case hasWaited && !recovery.routersAgree:
+		if c.now.Sub(c.routers.queriedAt) >= routerRetryDelay {
+			c.queryRouters()
+		}
+	case hasWaited && missing == 0 && c.served.Index == recovery.after.index && !c.isDiskStalled():
 		c.finishRecovery()
 	case c.now < recovery.deadline:
 	case missing != 0:
@@ -216,7 +263,7 @@ func (c *Core) selectTail() (tail []*peerv1.Entry, source ids.Controller, end po
 		if len(candidate) == 0 {
 			continue
 		}
-		if last := getPosition(candidate[len(candidate)-1]); last.term > end.term || last.term == end.term && last.index > end.index {
+		if last := getPosition(candidate[len(candidate)-1]); end.isBehind(last) {
 			tail, source, end = candidate, id, last
 		}
 	}

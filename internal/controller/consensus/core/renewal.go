@@ -52,6 +52,10 @@ type renewalState struct {
 	renewedAt        clock.Instant
 	renewed, resumed bool
 	storedAt         clock.Instant
+	// missed is the time since renewedAt that the monotonic clock did not count.
+	missed time.Duration
+	// hasRenewedSinceStart proves that the log has caught up with a leader.
+	hasRenewedSinceStart bool
 }
 
 // loadRenewal resumes the stored lease if the monotonic clock has not restarted.
@@ -63,6 +67,7 @@ func (c *Core) loadRenewal() {
 	} else if stored != nil && stored.BootId == c.config.Clock.BootID() && clock.Instant(stored.InstantNs) <= c.now {
 		c.time.origin, c.time.source = stored.TimeNs-stored.InstantNs, timeFromCluster
 		c.renewal.renewedAt, c.renewal.renewed, c.renewal.resumed = clock.Instant(stored.InstantNs), true, true
+		c.renewal.missed = time.Duration(stored.MissedNs)
 	}
 }
 
@@ -155,6 +160,9 @@ func (c *Core) renewLease() {
 	latest := renewal.unapplied[count-1]
 	renewal.unapplied = slices.Delete(renewal.unapplied, 0, count)
 	renewal.renewedAt, renewal.renewed, renewal.resumed = latest.sentAt, true, false
+	renewal.missed = 0
+	renewal.hasRenewedSinceStart = true
+	clear(c.routers.timeOrigins)
 	if !metadata.Admitted || latest.sentAt.Sub(renewal.storedAt) >= renewalInterval {
 		renewal.storedAt, metadata.Admitted = latest.sentAt, true
 		metadata.Renewal = &peerv1.Renewal{
@@ -167,7 +175,7 @@ func (c *Core) renewLease() {
 
 // LeaseRecord returns the input of the local path's decisions.
 func (c *Core) LeaseRecord() lease.Record {
-	record := lease.Record{Ready: c.isReady(), RenewedAt: c.renewal.renewedAt, Renewed: c.renewal.renewed, Resumed: c.renewal.resumed}
+	record := lease.Record{Ready: c.isReady(), RenewedAt: c.renewal.renewedAt.Add(-c.renewal.missed), Renewed: c.renewal.renewed, Resumed: c.renewal.resumed}
 	if c.time.source != timeUnknown {
 		record.TimeOrigin = time.Unix(0, c.time.origin)
 	}

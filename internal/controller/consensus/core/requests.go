@@ -15,15 +15,6 @@ import (
 )
 
 const (
-	// quorumTimeout is how long a request outlives its arrival or the last proof of
-	// quorum. It leaves half of the promised second for the client to find a live controller.
-	quorumTimeout = 450 * time.Millisecond
-	// inFlightTimeout replaces it for a forwarded write, whose last proof can be one
-	// round interval and two round trips old while there is quorum.
-	inFlightTimeout = 600 * time.Millisecond
-	// slowQuorumTimeout replaces both while the leader and a majority are heard. A client
-	// has then rarely lost time on a silent controller, so the answer is still within a second.
-	slowQuorumTimeout = 750 * time.Millisecond
 	// MaxWriteDuration and maxReadDuration end a request even while there is quorum.
 	MaxWriteDuration = 15 * time.Second
 	maxReadDuration  = 3 * time.Second
@@ -48,6 +39,10 @@ const (
 	KindAbort
 	// KindRead waits until every earlier write is served.
 	KindRead
+	// KindStepTime moves cluster time forward to TargetTime.
+	KindStepTime
+	// kindRestartHash starts the running hash of the log anew.
+	kindRestartHash
 )
 
 // Request is an operation that needs quorum.
@@ -55,6 +50,10 @@ type Request struct {
 	Kind    RequestKind
 	ID      string
 	Command []byte
+	// ContentHash is stored with the outcome of a KindWrite.
+	ContentHash uint64
+	// TargetTime is for KindStepTime.
+	TargetTime time.Time
 	// Done is called exactly once, during an input or Flush. It must not block or call the Core.
 	Done func(Response)
 }
@@ -120,7 +119,7 @@ func (c *Core) admitRequest(request Request) error {
 		return apierror.New(apierror.InvalidArgument, "request ID has size=%d, expected 1 to %d bytes", len(request.ID), maxRequestIDSize)
 	case len(request.Command) > maxCommandSize:
 		return apierror.New(apierror.InvalidArgument, "transaction is too large: size=%d limit=%d", len(request.Command), maxCommandSize)
-	case c.election.leader == raft.None && c.countSpareVoters(nil) < 0 && c.uptime >= peerTimeout:
+	case c.isDiverged() || c.election.leader == raft.None && c.countSpareVoters(nil) < 0 && c.uptime >= peerTimeout:
 		return c.explainRefusal(0)
 	case c.requests.openCount >= maxOpenRequests || c.requests.openSize+len(request.Command) > maxOpenSize:
 		return buildOverloadError("open requests: count=%d size=%d", c.requests.openCount, c.requests.openSize)
@@ -143,14 +142,20 @@ func buildOverloadError(format string, values ...any) error {
 
 // explainRefusal returns the error for a request that entered no log within waitDuration.
 func (c *Core) explainRefusal(waitDuration time.Duration) error {
+	if c.isDiverged() {
+		return c.explainDivergence()
+	}
 	if !c.isReady() && slices.ContainsFunc(c.peers, func(peer *peer) bool { return c.isReachable(peer) && peer.status.Quorum }) {
 		return apierror.New(apierror.NotReady, "the controller is joining the cluster")
 	}
 	if c.countSpareVoters(nil) >= 0 {
 		return apierror.New(apierror.NoQuorum, "no leader confirmed a majority within timeout=%s", waitDuration)
 	}
-	return apierror.New(apierror.NoQuorum, "no majority is reachable: reachable_voters=%d voters=%d",
-		c.countVoters(c.isIntact), c.countVoters(func(*peerv1.Member) bool { return true }))
+	cause := "no majority is reachable"
+	if c.isAwaitingWitness() {
+		cause = "no majority can vote, and no witness vouches for this controller's disk (see `cluster status`)"
+	}
+	return apierror.New(apierror.NoQuorum, "%s: reachable_voters=%d voters=%d", cause, c.countVoters(c.isIntact), c.countVoters(isAnyMember))
 }
 
 func (c *Core) finishRequest(request *openRequest, response Response) {
@@ -189,10 +194,15 @@ func (c *Core) releaseRequests(confirmed round) {
 
 func (c *Core) startWrite(request *openRequest) {
 	state := &c.requests
-	proposal, err := (&peerv1.Proposal{
+	content := &peerv1.Proposal{
 		RequestId: request.ID, TimeMs: c.getClusterTime() / int64(time.Millisecond),
-		OriginId: uint32(c.config.Self), Abort: request.Kind == KindAbort, Command: request.Command,
-	}).MarshalVT()
+		OriginId: uint32(c.config.Self), Abort: request.Kind != KindWrite, Command: request.Command, ContentHash: request.ContentHash,
+		RestartHash: request.Kind == kindRestartHash, StepTime: request.Kind == KindStepTime,
+	}
+	if content.StepTime {
+		content.TimeMs = max(content.TimeMs, request.TargetTime.UnixMilli())
+	}
+	proposal, err := content.MarshalVT()
 	assertNoError(err)
 	if state.writes == nil {
 		state.writes = make(map[string][]*openRequest)
@@ -296,63 +306,5 @@ func (c *Core) notifyOrigins(origins []ids.Controller) {
 		if peer := c.findPeer(origin); peer != nil && peer.region != c.getRegion() && !c.isSuspended() {
 			c.sendMessage(peer, &peerv1.Message{Body: &peerv1.Message_Applied{Applied: &peerv1.Applied{Index: c.served.Index}}})
 		}
-	}
-}
-
-// expireRequests ends the requests that have run out of time, and repeats writes that may be lost.
-func (c *Core) expireRequests() {
-	state := &c.requests
-	if len(state.all) == 0 {
-		return
-	}
-	c.resolveRegionWaits()
-	unsentLimit, inFlightLimit := quorumTimeout, inFlightTimeout
-	if c.hasHeardLeaderAndMajority() {
-		unsentLimit, inFlightLimit = slowQuorumTimeout, slowQuorumTimeout
-	}
-	for _, request := range state.all {
-		if request.phase == awaitingQuorum || request.phase == awaitingApply {
-			c.checkDeadline(request, unsentLimit, inFlightLimit)
-		}
-	}
-	isFinished := func(request *openRequest) bool { return request.phase == finished }
-	state.all, state.unproved = slices.DeleteFunc(state.all, isFinished), slices.DeleteFunc(state.unproved, isFinished)
-	state.reads = slices.DeleteFunc(state.reads, isFinished)
-}
-
-// hasHeardLeaderAndMajority reports whether both sent a message within
-// quorumTimeout, which distinguishes a slow cluster from a lost one. It proves no quorum.
-func (c *Core) hasHeardLeaderAndMajority() bool {
-	isHeard := func(raftID uint64) bool {
-		peer := c.findPeer(getController(raftID))
-		return raftID == c.disk.metadata.RaftId || c.isReachable(peer) && peer.status.RaftId == raftID && c.now.Sub(peer.messageAt) < quorumTimeout
-	}
-	heardCount := c.countVoters(func(member *peerv1.Member) bool { return isHeard(member.RaftId) })
-	return c.election.leader != raft.None && isHeard(c.election.leader) && heardCount > c.countVoters(func(*peerv1.Member) bool { return true })/2
-}
-
-func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration) {
-	elapsed := c.now.Sub(request.arrivedAt)
-	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
-	var err error
-	switch {
-	case request.proposal == nil && unprovedFor >= unsentLimit:
-		err = c.explainRefusal(unsentLimit)
-	case request.proposal == nil && elapsed >= maxReadDuration:
-		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
-	case request.proposal == nil:
-	case unprovedFor >= inFlightLimit:
-		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
-	case elapsed >= MaxWriteDuration:
-		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
-	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:
-		// A large write may be in the log but slow to apply, and a duplicate would add to that work.
-		request.required.index = c.log.getLastIndex()
-	case c.election.leader != raft.None && c.renewal.quorumAt > request.changedAt &&
-		(c.getTerm() != request.forwardTerm || c.hasApplied(request.required)):
-		c.queueForward(request)
-	}
-	if err != nil {
-		c.finishRequest(request, Response{Err: err})
 	}
 }

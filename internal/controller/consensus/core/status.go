@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
@@ -23,6 +25,10 @@ type MemberStatus struct {
 	Reachable, Ready      bool
 	// Index is the served index when the controller was last heard.
 	Index uint64
+	// Suspension is why a reachable member takes no part in Raft.
+	Suspension peerv1.Suspension
+	// RemovalPending means that the controller is deleted, and still a member of Raft.
+	RemovalPending bool
 }
 
 // Status is this controller's view of the cluster. It needs no quorum.
@@ -34,6 +40,12 @@ type Status struct {
 	// FailureTolerance is how many more voters may fail. It is negative without a majority.
 	FailureTolerance int
 	Members          []MemberStatus
+	// Divergence names both sides if this controller's committed history differs from a peer's.
+	Divergence string
+	// TimeOffset is cluster time minus the median wall clock, or 0 if unknown.
+	TimeOffset time.Duration
+	// HasWallConflict means that cluster time cannot start, because no two wall clocks agree.
+	HasWallConflict bool
 }
 
 // Status returns the current view.
@@ -42,6 +54,8 @@ func (c *Core) Status() Status {
 	status := Status{
 		Leader: getController(c.election.leader), Term: c.disk.hardState.Term, Index: c.served.Index,
 		Epoch: c.Epoch().GetNumber(), DiskStalled: c.isDiskStalled(), FailureTolerance: c.countSpareVoters(nil),
+		Divergence: c.describeDivergence(), TimeOffset: c.measureTimeOffset(),
+		HasWallConflict: c.time.hasWallConflict && c.time.source != timeFromCluster,
 	}
 	for _, controller := range c.listControllers() {
 		id := ids.Controller(controller.Id)
@@ -50,10 +64,15 @@ func (c *Core) Status() Status {
 		raftID := member.GetRaftId()
 		if id == c.config.Self {
 			entry.Reachable, entry.Ready, entry.Index, raftID = true, c.isReady(), c.served.Index, c.disk.metadata.RaftId
+			entry.Suspension = c.getSuspension()
 		} else if peer := c.findPeer(id); peer != nil && peer.status != nil {
 			entry.Reachable, entry.Index, raftID = c.isReachable(peer), peer.index, peer.status.RaftId
 			entry.Ready = entry.Reachable && peer.status.Ready
+			if entry.Reachable {
+				entry.Suspension = peer.status.Suspension
+			}
 		}
+		entry.RemovalPending = len(c.served.Controllers) > 0 && findController(c.served.Controllers, id) == nil
 		entry.Role = getRole(member, raftID)
 		status.Members = append(status.Members, entry)
 	}

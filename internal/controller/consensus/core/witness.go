@@ -3,8 +3,10 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -18,18 +20,34 @@ const (
 	unknownAgeWait = 8 * time.Second
 	// minCounterGap exceeds the batches of one process lifetime.
 	minCounterGap = 1 << 36
+	// maxCounterGaps bounds Metadata.CounterGaps for a member that keeps restarting unverified.
+	maxCounterGaps = 64
+	// maxWitnessLag is how much older than the disk's last write a vouching witness's knowledge may be.
+	maxWitnessLag = time.Second
 )
 
 // witnessState tracks whether this disk has lost writes that others have heard of.
 type witnessState struct {
-	// gap outlives Metadata.CounterGap, so that a late witness still counts.
-	gap *peerv1.CounterGap
+	// gaps outlives Metadata.CounterGaps, so that a late witness still counts. It is never empty.
+	gaps []*peerv1.CounterGap
+	// vouched means that a witness heard this disk's last second as a voter, has run ever since, and knows of no later write.
+	vouched bool
 	// verified means that the member may vote.
 	verified bool
-	// bareMajorityAt is the uptime at which enough peers for a quorum had been heard.
-	bareMajorityAt time.Duration
-	bareMajority   bool
+	// bareMajorityAt is the uptime at which enough peers for a quorum had been heard, if hasBareMajority.
+	bareMajorityAt  time.Duration
+	hasBareMajority bool
+	// recentCounters are the durable voting counters that HardState.VouchCounter has not reached, oldest first.
+	recentCounters []timedCounter
 }
+
+type timedCounter struct {
+	counter   uint64
+	durableAt clock.Instant
+}
+
+// isFirstStart reports whether the disk has never been verified, and so holds no vote or acknowledgement.
+func (w *witnessState) isFirstStart() bool { return w.gaps[0].Start == 0 }
 
 // loadWitnesses skips a random range of counters. Otherwise new writes on an
 // old disk would soon reach the value that a late witness shows.
@@ -40,12 +58,14 @@ func (c *Core) loadWitnesses() {
 	}
 	metadata.Witnessed = nil
 	c.disk.counter = c.buildCounter()
-	if metadata.CounterGap == nil {
-		start := hardState.DiskCounter
-		hardState.DiskCounter += minCounterGap + c.config.Random.Uint64N(minCounterGap)
-		metadata.CounterGap = &peerv1.CounterGap{Start: start, End: hardState.DiskCounter}
+	start := hardState.DiskCounter
+	hardState.DiskCounter += minCounterGap + c.config.Random.Uint64N(minCounterGap)
+	if len(metadata.CounterGaps) >= maxCounterGaps {
+		metadata.CounterGaps = slices.Delete(metadata.CounterGaps, 1, 2)
 	}
-	c.witness = witnessState{gap: metadata.CounterGap}
+	metadata.CounterGaps = append(metadata.CounterGaps, &peerv1.CounterGap{Start: start, End: hardState.DiskCounter})
+	c.witness = witnessState{gaps: metadata.CounterGaps}
+	c.witness.vouched = c.witness.isFirstStart()
 }
 
 func (c *Core) listWitnessed() []*wirev1.DiskCounter {
@@ -62,35 +82,56 @@ func compareIdentities(a, b *wirev1.DiskCounter) int {
 	return cmp.Or(cmp.Compare(a.GetClusterEpoch(), b.GetClusterEpoch()), cmp.Compare(a.GetRaftId(), b.GetRaftId()))
 }
 
+func compareCounters(a, b *wirev1.DiskCounter) int {
+	return cmp.Or(compareIdentities(a, b), cmp.Compare(a.GetCounter(), b.GetCounter()))
+}
+
 func (c *Core) recordCounter(sender *peer, counter *wirev1.DiskCounter) {
-	if ids.Controller(counter.GetControllerId()) == sender.id &&
-		cmp.Or(compareIdentities(counter, sender.counter), cmp.Compare(counter.Counter, sender.counter.GetCounter())) > 0 {
+	if ids.Controller(counter.GetControllerId()) != sender.id {
+		return
+	}
+	if compareCounters(counter, sender.counter) > 0 {
 		sender.counter = counter
 	}
-}
-
-// ObserveRouter takes a router's evidence, whose signatures the driver has verified. Either may be nil.
-func (c *Core) ObserveRouter(counter *wirev1.DiskCounter, epoch *wirev1.ClusterEpoch) {
-	c.readClock()
-	if c.isSuspended() {
-		return
-	}
-	c.observeEpoch(epoch)
-	if !c.isSuspended() && !c.isRivalEpoch(epoch) {
-		c.checkWitness(counter)
+	if counter.Voting && compareCounters(counter, sender.votingCounter) > 0 {
+		sender.votingCounter = counter
 	}
 }
 
-func (c *Core) checkWitness(heard *wirev1.DiskCounter) {
+// advanceVouchCounter raises HardState.VouchCounter for the batch that starts now.
+func (c *Core) advanceVouchCounter() {
+	witness := &c.witness
+	for len(witness.recentCounters) > 0 && c.now.Sub(witness.recentCounters[0].durableAt) >= maxWitnessLag {
+		c.disk.hardState.VouchCounter = witness.recentCounters[0].counter
+		witness.recentCounters = witness.recentCounters[1:]
+	}
+}
+
+// checkWitness takes the greatest counter that a witness has ever heard from this
+// member, and the last voting counter that it has heard since its own start. Either may be nil.
+func (c *Core) checkWitness(greatest, voting *wirev1.DiskCounter) {
+	for _, heard := range []*wirev1.DiskCounter{greatest, voting} {
+		if c.lacksCounter(heard) {
+			c.discardIdentity(fmt.Sprintf("a witness heard raft_id=%x counter=%d, but this disk started at raft_id=%x counter=%d",
+				heard.RaftId, heard.Counter, c.disk.metadata.RaftId, c.witness.gaps[0].Start))
+			return
+		}
+	}
+	isOwn := ids.Controller(voting.GetControllerId()) == c.config.Self && compareIdentities(voting, c.buildCounter()) == 0
+	startCounter := c.witness.gaps[len(c.witness.gaps)-1].Start
+	if isOwn && c.disk.hardState.VouchCounter <= voting.Counter && voting.Counter <= startCounter {
+		c.witness.vouched = true
+	}
+}
+
+// lacksCounter reports whether heard is of a write that this disk has lost.
+func (c *Core) lacksCounter(heard *wirev1.DiskCounter) bool {
 	if ids.Controller(heard.GetControllerId()) != c.config.Self {
-		return
+		return false
 	}
-	own, gap := c.buildCounter(), c.witness.gap
-	order := compareIdentities(heard, own)
-	if order > 0 || order == 0 && (heard.Counter > own.Counter || gap.Start < heard.Counter && heard.Counter < gap.End) {
-		c.discardIdentity(fmt.Sprintf("a witness heard raft_id=%x counter=%d, but this disk started at raft_id=%x counter=%d",
-			heard.RaftId, heard.Counter, own.RaftId, gap.Start))
-	}
+	own := c.buildCounter()
+	isSkipped := func(gap *peerv1.CounterGap) bool { return gap.Start < heard.Counter && heard.Counter < gap.End }
+	return compareCounters(heard, own) > 0 || compareIdentities(heard, own) == 0 && slices.ContainsFunc(c.witness.gaps, isSkipped)
 }
 
 // discardIdentity stops voting and serving until the member has rejoined under
@@ -108,36 +149,102 @@ func (c *Core) discardIdentity(reason string) {
 	c.markMetadataDirty()
 }
 
-// verifyDisk starts Raft once enough witnesses have not objected: more peers
-// than a bare majority needs, or a bare majority and time for routers.
+// verifyDisk starts Raft once a lost acknowledgement or vote could do no harm. Either the peers
+// that were heard include a member of every majority, whose logs and terms then bound this
+// member's votes, or a witness has vouched for the disk and routers have had time to object.
 func (c *Core) verifyDisk() {
 	witness := &c.witness
-	if witness.verified || c.disk.metadata.RaftId == 0 {
+	if witness.verified || c.disk.metadata.RaftId == 0 || c.isDiverged() {
 		return
 	}
-	heardCount := 0
+	heardCount, holderCount := 0, 0
 	for _, peer := range c.peers {
-		if peer.status.GetRaftId() != 0 {
+		if peer.status != nil {
 			heardCount++
 		}
+		if peer.status.GetRaftId() != 0 && !c.findMember(peer.id).GetLearner() {
+			holderCount++
+		}
 	}
-	voterCount := c.countVoters(func(*peerv1.Member) bool { return true })
-	majority := voterCount/2 + 1
-	if heardCount+1 >= majority && !witness.bareMajority {
-		witness.bareMajority, witness.bareMajorityAt = true, c.uptime
+	if holderCount+1 > c.countVoters(isAnyMember)/2 && !witness.hasBareMajority {
+		witness.hasBareMajority = true
+		witness.bareMajorityAt = c.uptime
 	}
-	// A sole voter has only routers as witnesses, and none on its first start.
-	heardAll := heardCount+1 >= voterCount && (heardCount > 0 || witness.gap.Start == 0)
-	if heardAll || heardCount >= majority || witness.bareMajority && c.uptime-witness.bareMajorityAt >= witnessWait {
-		c.markVerified()
-		c.startRaft()
+	// Every controller counts, because any of them may have become a voter after an old disk was copied.
+	controllerCount := len(c.listControllers())
+	intersectsEveryMajority := holderCount >= controllerCount-controllerCount/2
+	// A cluster of one has only routers as witnesses, and none on its first start.
+	heardAll := heardCount+1 >= controllerCount && heardCount > 0
+	startsAlone := witness.isFirstStart() && c.countVoters(isAnyMember) == 1
+	routersHadTime := witness.hasBareMajority && c.uptime-witness.bareMajorityAt >= witnessWait
+	if intersectsEveryMajority || heardAll || startsAlone || routersHadTime && (witness.vouched || controllerCount == 1) {
+		c.acceptDisk()
 	}
+}
+
+// acceptDisk starts Raft in the greatest term of any peer, and with its vote in that
+// term spent, because the disk may have lost a vote that a peer has counted.
+func (c *Core) acceptDisk() {
+	hardState := c.disk.hardState
+	for _, peer := range c.peers {
+		if term := peer.status.GetTerm(); peer.status.GetRaftId() != 0 && (term > hardState.Term || term == hardState.Term && hardState.Vote == 0) {
+			hardState.Term = term
+			hardState.Vote = c.disk.metadata.RaftId
+		}
+	}
+	c.markVerified()
+	c.startRaft()
 }
 
 func (c *Core) markVerified() {
 	c.witness.verified = true
-	c.disk.metadata.CounterGap = nil
+	c.disk.metadata.CounterGaps = nil
 	c.markMetadataDirty()
+}
+
+// mayElect reports whether a candidate whose log ends at logEnd is as up to date as each peer was at
+// this member's start. Until the member has caught up with a leader, those logs stand in for entries
+// that its disk may have lost. With a vouching witness, a peer that has since gone no longer counts.
+func (c *Core) mayElect(logEnd position) bool {
+	return c.renewal.hasRenewedSinceStart || !slices.ContainsFunc(c.peers, func(peer *peer) bool {
+		return logEnd.isBehind(peer.firstLogEnd) && (!c.witness.vouched || c.isReachable(peer))
+	})
+}
+
+// isAwaitingWitness reports whether only more members or TrustDisk can let this member vote.
+func (c *Core) isAwaitingWitness() bool {
+	if c.witness.vouched || c.disk.metadata.RaftId == 0 || c.uptime < witnessWait {
+		return false
+	}
+	if !c.witness.verified {
+		return len(c.listControllers()) > 1
+	}
+	return !c.renewal.hasRenewedSinceStart && slices.ContainsFunc(c.peers, func(peer *peer) bool {
+		return !c.isReachable(peer) && c.log.getEnd().isBehind(peer.firstLogEnd)
+	})
+}
+
+// TrustDisk takes the operator's word that this disk is not an old copy, and reports whether that was needed.
+func (c *Core) TrustDisk() bool {
+	c.readClock()
+	isNeeded := !c.witness.vouched && !c.renewal.hasRenewedSinceStart && c.disk.metadata.RaftId != 0
+	if isNeeded {
+		c.config.Logger.Warn("the operator vouches for this member's disk")
+		c.witness.vouched = true
+		c.nextStatusAt = c.now
+	}
+	return isNeeded
+}
+
+func (c *Core) getSuspension() peerv1.Suspension {
+	switch {
+	case c.isDiverged():
+		return peerv1.Suspension_SUSPENSION_DIVERGED
+	case c.isAwaitingWitness():
+		return peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK
+	default:
+		return peerv1.Suspension_SUSPENSION_NONE
+	}
 }
 
 // isReady reports whether the member serves. After a start, either a renewal

@@ -42,6 +42,12 @@ type Outcome struct {
 	Err error
 	// Aborted means that an abort preceded every attempt of the write.
 	Aborted bool
+	// ContentHash is that of the proposal which had this outcome.
+	ContentHash uint64
+	// These two are set with Aborted. MayHaveExpired means that an earlier outcome may have left the
+	// request table. OtherScopeIndex, if nonzero, is a write whose ID differs only in its scope.
+	MayHaveExpired  bool
+	OtherScopeIndex uint64
 }
 
 // Report describes the published state after Apply.
@@ -56,6 +62,9 @@ type Report struct {
 	// RequestCount is the size of the request table, which shrinks once a write is later than NextExpiryMs.
 	RequestCount int
 	NextExpiryMs int64
+	Digest       Digest
+	// SteppedToMs is the target of the last step of cluster time, or 0.
+	SteppedToMs int64
 }
 
 // Replica is not safe for concurrent use.
@@ -68,6 +77,9 @@ type Replica struct {
 	term      uint64
 	timeMs    int64
 	lastWrite *peerv1.AppliedWrite
+	digest    Digest
+	// steppedToMs is the target of the last step of cluster time, or 0.
+	steppedToMs int64
 }
 
 // New returns a Replica at index 0. machine is empty.
@@ -79,6 +91,7 @@ func New(clusterID string, self ids.Controller, machine StateMachine) *Replica {
 // from one machine's wall clock, so it does not bound later cluster times.
 func (r *Replica) ApplyGenesis(genesisTime time.Time, command []byte) error {
 	r.index, r.term = 1, 1
+	r.digest.restart(&peerv1.Entry{Index: r.index, Term: r.term})
 	_, err := r.machine.Apply(r.index, genesisTime, command)
 	return err
 }
@@ -88,6 +101,7 @@ func (r *Replica) ApplyGenesis(genesisTime time.Time, command []byte) error {
 func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 	var report Report
 	for _, entry := range entries {
+		r.digest.addEntry(entry, entry.Term != r.term)
 		r.index, r.term = entry.Index, entry.Term
 		proposal, err := DecodeProposal(entry)
 		if err != nil {
@@ -95,6 +109,9 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 		}
 		if proposal == nil {
 			continue
+		}
+		if proposal.RestartHash {
+			r.digest.restart(entry)
 		}
 		record, err := r.applyProposal(proposal)
 		if err != nil {
@@ -105,6 +122,10 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 			if err != nil {
 				return Report{}, err
 			}
+			if outcome.Aborted && proposal.Abort {
+				outcome.MayHaveExpired = r.requests.hasExpired
+				outcome.OtherScopeIndex = r.requests.findInOtherScope(proposal.RequestId)
+			}
 			report.Outcomes = append(report.Outcomes, outcome)
 		} else if !slices.Contains(report.Origins, origin) {
 			report.Origins = append(report.Origins, origin)
@@ -112,9 +133,12 @@ func (r *Replica) Apply(entries []*peerv1.Entry) (Report, error) {
 	}
 	r.machine.Publish(r.index)
 	report.Index, report.LastWrite = r.index, r.lastWrite
+	report.Digest = r.digest
+	report.SteppedToMs = r.steppedToMs
 	report.Controllers, report.RequestCount = r.machine.Controllers(), r.requests.records.countElements()
 	if report.RequestCount > 0 {
-		report.NextExpiryMs = r.requests.getRecord(r.requests.records.firstOrdinal).timeMs + requestRetention.Milliseconds()
+		report.NextExpiryMs = r.requests.getRecord(r.requests.records.firstOrdinal).timeMs
+		report.NextExpiryMs = max(report.NextExpiryMs, r.steppedToMs) + requestRetention.Milliseconds()
 	}
 	return report, nil
 }
@@ -138,8 +162,17 @@ func (r *Replica) applyProposal(proposal *peerv1.Proposal) (requestRecord, error
 		return record, nil
 	}
 	r.timeMs = max(r.timeMs, proposal.TimeMs)
-	r.requests.expireRecords(r.timeMs - requestRetention.Milliseconds())
-	record := requestRecord{recordHeader: recordHeader{key: key, index: r.index, timeMs: r.timeMs, kind: kindAborted}}
+	if proposal.StepTime {
+		r.steppedToMs = proposal.TimeMs
+	}
+	// A record from before a step looks older than it is, so none expires for one retention after it.
+	if expiryMs := r.timeMs - requestRetention.Milliseconds(); expiryMs > r.steppedToMs {
+		r.requests.expireRecords(expiryMs)
+	}
+	record := requestRecord{recordHeader: recordHeader{
+		key: key, index: r.index, timeMs: r.timeMs, kind: kindAborted,
+		contentHash: proposal.ContentHash, unscopedHash: hashUnscopedID(proposal.RequestId),
+	}}
 	if !proposal.Abort {
 		result, err := r.machine.Apply(r.index, time.UnixMilli(r.timeMs), proposal.Command)
 		if err == nil {

@@ -4,20 +4,32 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
+	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// requestRetention is the promised hour plus slack for errors in cluster time.
-const requestRetention = 65 * time.Minute
+const (
+	// MinRequestRetention is how long a request ID is promised to keep its outcome.
+	MinRequestRetention = time.Hour
+	// requestRetention adds slack for errors in cluster time.
+	requestRetention = MinRequestRetention + 5*time.Minute
+)
 
 type requestKey [16]byte
 
 func hashRequestID(requestID string) requestKey {
 	digest := sha256.Sum256([]byte(requestID))
 	return requestKey(digest[:])
+}
+
+// hashUnscopedID hashes what follows the scope in a request ID of the form SCOPE/ID.
+func hashUnscopedID(requestID string) uint32 {
+	_, unscopedID, _ := strings.Cut(requestID, "/")
+	return crc32.ChecksumIEEE([]byte(unscopedID))
 }
 
 // outcomeKind values are stored in snapshots.
@@ -33,7 +45,10 @@ type recordHeader struct {
 	key    requestKey
 	index  uint64
 	timeMs int64
-	kind   outcomeKind
+	// Both hashes are 0 in a record from a version 1 snapshot.
+	contentHash  uint64
+	unscopedHash uint32
+	kind         outcomeKind
 }
 
 type requestRecord struct {
@@ -43,7 +58,7 @@ type requestRecord struct {
 }
 
 func (r requestRecord) decodeOutcome(requestID string) (Outcome, error) {
-	outcome := Outcome{RequestID: requestID, Index: r.index, Aborted: r.kind == kindAborted}
+	outcome := Outcome{RequestID: requestID, Index: r.index, Aborted: r.kind == kindAborted, ContentHash: r.contentHash}
 	if r.kind != kindRejected {
 		outcome.Result = r.payload
 		return outcome, nil
@@ -79,6 +94,20 @@ func (l *recordLog) getRecord(ordinal int) requestRecord {
 type requestTable struct {
 	recordLog
 	ordinals map[requestKey]int
+	// hasExpired means that the table may not describe every write since genesis.
+	hasExpired bool
+}
+
+// findInOtherScope returns the index of the last applied write whose ID may differ from
+// requestID only in its scope, or 0. It scans the table, because only a lookup needs it.
+func (t *requestTable) findInOtherScope(requestID string) uint64 {
+	unscopedHash := hashUnscopedID(requestID)
+	for ordinal := t.records.nextOrdinal - 1; ordinal >= t.records.firstOrdinal; ordinal-- {
+		if record := t.records.getElement(ordinal); record.unscopedHash == unscopedHash && record.kind == kindApplied {
+			return record.index
+		}
+	}
+	return 0
 }
 
 func (t *requestTable) findRecord(key requestKey) (requestRecord, bool) {
@@ -107,6 +136,7 @@ func (t *requestTable) expireRecords(beforeMs int64) {
 		if oldest.timeMs >= beforeMs {
 			return
 		}
+		t.hasExpired = true
 		delete(t.ordinals, oldest.key)
 		t.records.dropElementsBelow(t.records.firstOrdinal + 1)
 	}

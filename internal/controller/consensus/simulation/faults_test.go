@@ -234,7 +234,7 @@ func (w *world) recoverSurvivors(target *machine, duration time.Duration) {
 	}
 	w.history.expectAdoption(survivors, w.getLatestEpoch()+1)
 	p.deliver(func() {
-		p.core.Recover(names, false, func(report core.RecoveryReport, err error) {
+		p.core.Recover(core.RecoveryOptions{Survivors: names}, func(report core.RecoveryReport, err error) {
 			w.writeTrace("recovery from %v: %+v, %v", names, report, err)
 			if err == nil {
 				w.counts["recovery"]++

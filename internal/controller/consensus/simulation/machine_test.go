@@ -78,6 +78,8 @@ type machine struct {
 	servedIndex, appliedIndex uint64
 	// undetectable is set while an old disk may run without meeting any witness.
 	undetectable bool
+	// hasMissedTime is set once the monotonic clock has skipped counting some time.
+	hasMissedTime bool
 }
 
 func (m *machine) Now() clock.Instant {

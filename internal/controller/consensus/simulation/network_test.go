@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // idLimit exceeds every controller ID.
@@ -58,54 +56,5 @@ func (w *world) sendMessage(sender *process, message core.Message) {
 		if receiver.accepts(from.id) {
 			receiver.core.Receive(message)
 		}
-	})
-}
-
-// router stands for all routers: it reaches every controller within a second of its start.
-type router struct {
-	counters [idLimit]*wirev1.DiskCounter
-	epoch    *wirev1.ClusterEpoch
-	// timeOffset is the last beacon minus the true time.
-	timeOffset    time.Duration
-	knowsTime     bool
-	learnedTimeAt time.Duration
-}
-
-func compareCounters(a, b *wirev1.DiskCounter) int {
-	return cmp.Or(cmp.Compare(a.GetClusterEpoch(), b.GetClusterEpoch()), cmp.Compare(a.GetRaftId(), b.GetRaftId()), cmp.Compare(a.GetCounter(), b.GetCounter()))
-}
-
-func (r *router) connect(p *process) {
-	p.schedule(p.world.drawDuration(time.Second), func() {
-		p.core.ObserveRouter(r.counters[p.machine.id], r.epoch)
-		p.heardByRouter = true
-	})
-}
-
-func (r *router) receiveStatus(p *process) {
-	w := p.world
-	if !p.heardByRouter || p.core.Epoch().GetNumber() < r.epoch.GetNumber() {
-		return
-	}
-	if counter := p.core.DiskCounter(); w.profile.routerKeepsCounter && compareCounters(counter, r.counters[p.machine.id]) > 0 {
-		r.counters[p.machine.id] = counter
-	}
-	r.epoch = p.core.Epoch()
-	if status := p.readLease(); status.Quorum && w.profile.routerKeepsTime {
-		if !r.knowsTime {
-			r.learnedTimeAt = w.now
-		}
-		r.timeOffset, r.knowsTime = status.ClusterTime.Sub(w.getTrueTime()), true
-	}
-}
-
-func (r *router) answerTimeQuery(p *process) {
-	w := p.world
-	p.schedule(w.drawDuration(70*time.Millisecond), func() {
-		var upperBound time.Time
-		if r.knowsTime && p.heardByRouter {
-			upperBound = w.getTrueTime().Add(r.timeOffset + w.drawDuration(35*time.Millisecond))
-		}
-		p.core.HandleRouterTime(upperBound, p.machine.Now())
 	})
 }

@@ -104,7 +104,7 @@ func (p *process) flush() {
 		p.fetchSnapshot(w.machines[effects.FetchFrom-1])
 	}
 	if effects.QueryRouters {
-		w.router.answerTimeQuery(p)
+		w.router.answerQuery(p)
 	}
 	if record := p.core.LeaseRecord(); record.Ready {
 		p.joining = false

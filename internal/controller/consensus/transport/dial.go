@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
@@ -17,9 +18,9 @@ import (
 const snapshotIdleTimeout = 5 * time.Second
 
 func (t *Transport) dialTLS(ctx context.Context, address string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	return wire.DialTLS(ctx, t.options.Network, address, t.credentials.Load().ClientTLS(wire.ProtocolPeer, pki.RoleController))
+	config := t.credentials.Load().ClientTLS(wire.ProtocolPeer, pki.RoleController)
+	secured, _, err := netdial.DialTLS(ctx, t.options.Network.Dial, address, config, dialTimeout)
+	return secured, err
 }
 
 // dial connects to expected at address and sends hello.

@@ -160,8 +160,15 @@ type Proposal struct {
 	TimeMs   int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	OriginId uint32 `protobuf:"varint,3,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	// If true, request_id can never apply unless it already has.
-	Abort         bool   `protobuf:"varint,4,opt,name=abort,proto3" json:"abort,omitempty"`
-	Command       []byte `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	Abort   bool   `protobuf:"varint,4,opt,name=abort,proto3" json:"abort,omitempty"`
+	Command []byte `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	// Identifies what the client asked for, so that a reuse of request_id is detected. 0 matches any.
+	ContentHash uint64 `protobuf:"fixed64,6,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	// The next two are set with abort, so that they change no configuration.
+	// Starts the running hash of the log anew at this entry.
+	RestartHash bool `protobuf:"varint,7,opt,name=restart_hash,json=restartHash,proto3" json:"restart_hash,omitempty"`
+	// Cluster time steps forward to time_ms.
+	StepTime      bool `protobuf:"varint,8,opt,name=step_time,json=stepTime,proto3" json:"step_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +236,27 @@ func (x *Proposal) GetCommand() []byte {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Proposal) GetContentHash() uint64 {
+	if x != nil {
+		return x.ContentHash
+	}
+	return 0
+}
+
+func (x *Proposal) GetRestartHash() bool {
+	if x != nil {
+		return x.RestartHash
+	}
+	return false
+}
+
+func (x *Proposal) GetStepTime() bool {
+	if x != nil {
+		return x.StepTime
+	}
+	return false
 }
 
 type Member struct {
@@ -503,7 +531,10 @@ type HardState struct {
 	Vote   uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Grows with every batch.
-	DiskCounter   uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
+	DiskCounter uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
+	// The last voting counter that was durable a second before this batch. A
+	// witness that has heard at least this value has heard all but the disk's last second.
+	VouchCounter  uint64 `protobuf:"varint,5,opt,name=vouch_counter,json=vouchCounter,proto3" json:"vouch_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +597,13 @@ func (x *HardState) GetDiskCounter() uint64 {
 	return 0
 }
 
+func (x *HardState) GetVouchCounter() uint64 {
+	if x != nil {
+		return x.VouchCounter
+	}
+	return 0
+}
+
 type Metadata struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId    string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -581,10 +619,12 @@ type Metadata struct {
 	SnapshotIndex uint64   `protobuf:"varint,7,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
 	SnapshotTerm  uint64   `protobuf:"varint,8,opt,name=snapshot_term,json=snapshotTerm,proto3" json:"snapshot_term,omitempty"`
 	Renewal       *Renewal `protobuf:"bytes,9,opt,name=renewal,proto3" json:"renewal,omitempty"`
-	// Present from a start until enough witnesses have been heard.
-	CounterGap *CounterGap `protobuf:"bytes,10,opt,name=counter_gap,json=counterGap,proto3" json:"counter_gap,omitempty"`
+	// One for each start since the disk was last verified, oldest first.
+	CounterGaps []*CounterGap `protobuf:"bytes,10,rep,name=counter_gaps,json=counterGaps,proto3" json:"counter_gaps,omitempty"`
 	// The greatest counter heard from each peer.
-	Witnessed     []*v1.DiskCounter `protobuf:"bytes,11,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	Witnessed []*v1.DiskCounter `protobuf:"bytes,11,rep,name=witnessed,proto3" json:"witnessed,omitempty"`
+	// The controllers whose committed history differs from this one, until the next cluster epoch.
+	DivergedIds   []uint32 `protobuf:"varint,12,rep,packed,name=diverged_ids,json=divergedIds,proto3" json:"diverged_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,9 +722,9 @@ func (x *Metadata) GetRenewal() *Renewal {
 	return nil
 }
 
-func (x *Metadata) GetCounterGap() *CounterGap {
+func (x *Metadata) GetCounterGaps() []*CounterGap {
 	if x != nil {
-		return x.CounterGap
+		return x.CounterGaps
 	}
 	return nil
 }
@@ -692,6 +732,13 @@ func (x *Metadata) GetCounterGap() *CounterGap {
 func (x *Metadata) GetWitnessed() []*v1.DiskCounter {
 	if x != nil {
 		return x.Witnessed
+	}
+	return nil
+}
+
+func (x *Metadata) GetDivergedIds() []uint32 {
+	if x != nil {
+		return x.DivergedIds
 	}
 	return nil
 }
@@ -757,7 +804,9 @@ type Renewal struct {
 	InstantNs int64 `protobuf:"varint,2,opt,name=instant_ns,json=instantNs,proto3" json:"instant_ns,omitempty"`
 	TimeNs    int64 `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// The index that it vouches for.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Time after the renewal that the monotonic clock did not count.
+	MissedNs      int64 `protobuf:"varint,5,opt,name=missed_ns,json=missedNs,proto3" json:"missed_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,15 +869,30 @@ func (x *Renewal) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Renewal) GetMissedNs() int64 {
+	if x != nil {
+		return x.MissedNs
+	}
+	return 0
+}
+
 type SnapshotHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The greatest Proposal.time_ms so far.
-	TimeMs        int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	RequestCount  uint64        `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	LastWrite     *AppliedWrite `protobuf:"bytes,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	TimeMs       int64         `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	RequestCount uint64        `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	LastWrite    *AppliedWrite `protobuf:"bytes,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`
+	// Absent in a version 1 snapshot.
+	Digest *HistoryDigest `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The earlier checkpoints of digest, oldest first.
+	EarlierCheckpoints []*HistoryHash `protobuf:"bytes,8,rep,name=earlier_checkpoints,json=earlierCheckpoints,proto3" json:"earlier_checkpoints,omitempty"`
+	// Whether the request table has ever dropped a record.
+	HasExpiredRequests bool `protobuf:"varint,9,opt,name=has_expired_requests,json=hasExpiredRequests,proto3" json:"has_expired_requests,omitempty"`
+	// The time of the last Proposal with step_time, or 0.
+	SteppedToMs   int64 `protobuf:"varint,10,opt,name=stepped_to_ms,json=steppedToMs,proto3" json:"stepped_to_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +969,159 @@ func (x *SnapshotHeader) GetLastWrite() *AppliedWrite {
 	return nil
 }
 
+func (x *SnapshotHeader) GetDigest() *HistoryDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SnapshotHeader) GetEarlierCheckpoints() []*HistoryHash {
+	if x != nil {
+		return x.EarlierCheckpoints
+	}
+	return nil
+}
+
+func (x *SnapshotHeader) GetHasExpiredRequests() bool {
+	if x != nil {
+		return x.HasExpiredRequests
+	}
+	return false
+}
+
+func (x *SnapshotHeader) GetSteppedToMs() int64 {
+	if x != nil {
+		return x.SteppedToMs
+	}
+	return 0
+}
+
+// HistoryHash is the running hash of the committed entries through index.
+type HistoryHash struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryHash) Reset() {
+	*x = HistoryHash{}
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryHash) ProtoMessage() {}
+
+func (x *HistoryHash) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryHash.ProtoReflect.Descriptor instead.
+func (*HistoryHash) Descriptor() ([]byte, []int) {
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HistoryHash) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *HistoryHash) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// HistoryDigest lets two members check that one's history is a prefix of the other's.
+type HistoryDigest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry at which the hash starts, or 0 if there is no hash. Digests are comparable only if it is equal.
+	BaseIndex uint64       `protobuf:"varint,1,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	Current   *HistoryHash `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
+	// The latest checkpoint. Those are the first entry and the first proposal of each term.
+	Checkpoint *HistoryHash `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Whether the term of current has had a proposal.
+	TermHasProposal bool `protobuf:"varint,4,opt,name=term_has_proposal,json=termHasProposal,proto3" json:"term_has_proposal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HistoryDigest) Reset() {
+	*x = HistoryDigest{}
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryDigest) ProtoMessage() {}
+
+func (x *HistoryDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryDigest.ProtoReflect.Descriptor instead.
+func (*HistoryDigest) Descriptor() ([]byte, []int) {
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HistoryDigest) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *HistoryDigest) GetCurrent() *HistoryHash {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *HistoryDigest) GetCheckpoint() *HistoryHash {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *HistoryDigest) GetTermHasProposal() bool {
+	if x != nil {
+		return x.TermHasProposal
+	}
+	return false
+}
+
 type AppliedWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -916,7 +1133,7 @@ type AppliedWrite struct {
 
 func (x *AppliedWrite) Reset() {
 	*x = AppliedWrite{}
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1145,7 @@ func (x *AppliedWrite) String() string {
 func (*AppliedWrite) ProtoMessage() {}
 
 func (x *AppliedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_peer_v1_log_proto_msgTypes[11]
+	mi := &file_holdfast_peer_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1158,7 @@ func (x *AppliedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedWrite.ProtoReflect.Descriptor instead.
 func (*AppliedWrite) Descriptor() ([]byte, []int) {
-	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_peer_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AppliedWrite) GetRequestId() string {
@@ -975,14 +1192,17 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12/\n" +
 	"\x04type\x18\x03 \x01(\x0e2\x1b.holdfast.peer.v1.EntryTypeR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12%\n" +
-	"\x0eprevious_index\x18\x05 \x01(\x04R\rpreviousIndex\"\x8f\x01\n" +
+	"\x0eprevious_index\x18\x05 \x01(\x04R\rpreviousIndex\"\xf2\x01\n" +
 	"\bProposal\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\torigin_id\x18\x03 \x01(\rR\boriginId\x12\x14\n" +
 	"\x05abort\x18\x04 \x01(\bR\x05abort\x12\x18\n" +
-	"\acommand\x18\x05 \x01(\fR\acommand\"\x9c\x01\n" +
+	"\acommand\x18\x05 \x01(\fR\acommand\x12!\n" +
+	"\fcontent_hash\x18\x06 \x01(\x06R\vcontentHash\x12!\n" +
+	"\frestart_hash\x18\a \x01(\bR\vrestartHash\x12\x1b\n" +
+	"\tstep_time\x18\b \x01(\bR\bstepTime\"\x9c\x01\n" +
 	"\x06Member\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1d\n" +
@@ -1007,12 +1227,13 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1c.holdfast.peer.v1.MembershipR\n" +
-	"membership\"n\n" +
+	"membership\"\x93\x01\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\"\xd9\x03\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12#\n" +
+	"\rvouch_counter\x18\x05 \x01(\x04R\fvouchCounter\"\xfe\x03\n" +
 	"\bMetadata\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1023,21 +1244,22 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\ffence_reason\x18\x06 \x01(\tR\vfenceReason\x12%\n" +
 	"\x0esnapshot_index\x18\a \x01(\x04R\rsnapshotIndex\x12#\n" +
 	"\rsnapshot_term\x18\b \x01(\x04R\fsnapshotTerm\x123\n" +
-	"\arenewal\x18\t \x01(\v2\x19.holdfast.peer.v1.RenewalR\arenewal\x12=\n" +
-	"\vcounter_gap\x18\n" +
-	" \x01(\v2\x1c.holdfast.peer.v1.CounterGapR\n" +
-	"counterGap\x12;\n" +
-	"\twitnessed\x18\v \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\twitnessed\"4\n" +
+	"\arenewal\x18\t \x01(\v2\x19.holdfast.peer.v1.RenewalR\arenewal\x12?\n" +
+	"\fcounter_gaps\x18\n" +
+	" \x03(\v2\x1c.holdfast.peer.v1.CounterGapR\vcounterGaps\x12;\n" +
+	"\twitnessed\x18\v \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\twitnessed\x12!\n" +
+	"\fdiverged_ids\x18\f \x03(\rR\vdivergedIds\"4\n" +
 	"\n" +
 	"CounterGap\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"p\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x8d\x01\n" +
 	"\aRenewal\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
 	"instant_ns\x18\x02 \x01(\x03R\tinstantNs\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xd6\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tmissed_ns\x18\x05 \x01(\x03R\bmissedNs\"\xb5\x03\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1046,7 +1268,23 @@ const file_holdfast_peer_v1_log_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12#\n" +
 	"\rrequest_count\x18\x05 \x01(\x04R\frequestCount\x12=\n" +
 	"\n" +
-	"last_write\x18\x06 \x01(\v2\x1e.holdfast.peer.v1.AppliedWriteR\tlastWrite\"\\\n" +
+	"last_write\x18\x06 \x01(\v2\x1e.holdfast.peer.v1.AppliedWriteR\tlastWrite\x127\n" +
+	"\x06digest\x18\a \x01(\v2\x1f.holdfast.peer.v1.HistoryDigestR\x06digest\x12N\n" +
+	"\x13earlier_checkpoints\x18\b \x03(\v2\x1d.holdfast.peer.v1.HistoryHashR\x12earlierCheckpoints\x120\n" +
+	"\x14has_expired_requests\x18\t \x01(\bR\x12hasExpiredRequests\x12\"\n" +
+	"\rstepped_to_ms\x18\n" +
+	" \x01(\x03R\vsteppedToMs\"7\n" +
+	"\vHistoryHash\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xd2\x01\n" +
+	"\rHistoryDigest\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x01 \x01(\x04R\tbaseIndex\x127\n" +
+	"\acurrent\x18\x02 \x01(\v2\x1d.holdfast.peer.v1.HistoryHashR\acurrent\x12=\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x1d.holdfast.peer.v1.HistoryHashR\n" +
+	"checkpoint\x12*\n" +
+	"\x11term_has_proposal\x18\x04 \x01(\bR\x0ftermHasProposal\"\\\n" +
 	"\fAppliedWrite\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x14\n" +
@@ -1070,7 +1308,7 @@ func file_holdfast_peer_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_holdfast_peer_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_peer_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_holdfast_peer_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_holdfast_peer_v1_log_proto_goTypes = []any{
 	(EntryType)(0),            // 0: holdfast.peer.v1.EntryType
 	(*Entry)(nil),             // 1: holdfast.peer.v1.Entry
@@ -1084,14 +1322,16 @@ var file_holdfast_peer_v1_log_proto_goTypes = []any{
 	(*CounterGap)(nil),        // 9: holdfast.peer.v1.CounterGap
 	(*Renewal)(nil),           // 10: holdfast.peer.v1.Renewal
 	(*SnapshotHeader)(nil),    // 11: holdfast.peer.v1.SnapshotHeader
-	(*AppliedWrite)(nil),      // 12: holdfast.peer.v1.AppliedWrite
-	(*v1.ControllerInfo)(nil), // 13: holdfast.wire.v1.ControllerInfo
-	(*v1.ClusterEpoch)(nil),   // 14: holdfast.wire.v1.ClusterEpoch
-	(*v1.DiskCounter)(nil),    // 15: holdfast.wire.v1.DiskCounter
+	(*HistoryHash)(nil),       // 12: holdfast.peer.v1.HistoryHash
+	(*HistoryDigest)(nil),     // 13: holdfast.peer.v1.HistoryDigest
+	(*AppliedWrite)(nil),      // 14: holdfast.peer.v1.AppliedWrite
+	(*v1.ControllerInfo)(nil), // 15: holdfast.wire.v1.ControllerInfo
+	(*v1.ClusterEpoch)(nil),   // 16: holdfast.wire.v1.ClusterEpoch
+	(*v1.DiskCounter)(nil),    // 17: holdfast.wire.v1.DiskCounter
 }
 var file_holdfast_peer_v1_log_proto_depIdxs = []int32{
 	0,  // 0: holdfast.peer.v1.Entry.type:type_name -> holdfast.peer.v1.EntryType
-	13, // 1: holdfast.peer.v1.Member.controller:type_name -> holdfast.wire.v1.ControllerInfo
+	15, // 1: holdfast.peer.v1.Member.controller:type_name -> holdfast.wire.v1.ControllerInfo
 	3,  // 2: holdfast.peer.v1.Membership.members:type_name -> holdfast.peer.v1.Member
 	6,  // 3: holdfast.peer.v1.LogBatch.base:type_name -> holdfast.peer.v1.LogBase
 	8,  // 4: holdfast.peer.v1.LogBatch.metadata:type_name -> holdfast.peer.v1.Metadata
@@ -1099,16 +1339,20 @@ var file_holdfast_peer_v1_log_proto_depIdxs = []int32{
 	1,  // 6: holdfast.peer.v1.LogBatch.entries:type_name -> holdfast.peer.v1.Entry
 	1,  // 7: holdfast.peer.v1.LogBatch.overlay:type_name -> holdfast.peer.v1.Entry
 	4,  // 8: holdfast.peer.v1.LogBase.membership:type_name -> holdfast.peer.v1.Membership
-	14, // 9: holdfast.peer.v1.Metadata.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	16, // 9: holdfast.peer.v1.Metadata.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	10, // 10: holdfast.peer.v1.Metadata.renewal:type_name -> holdfast.peer.v1.Renewal
-	9,  // 11: holdfast.peer.v1.Metadata.counter_gap:type_name -> holdfast.peer.v1.CounterGap
-	15, // 12: holdfast.peer.v1.Metadata.witnessed:type_name -> holdfast.wire.v1.DiskCounter
-	12, // 13: holdfast.peer.v1.SnapshotHeader.last_write:type_name -> holdfast.peer.v1.AppliedWrite
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 11: holdfast.peer.v1.Metadata.counter_gaps:type_name -> holdfast.peer.v1.CounterGap
+	17, // 12: holdfast.peer.v1.Metadata.witnessed:type_name -> holdfast.wire.v1.DiskCounter
+	14, // 13: holdfast.peer.v1.SnapshotHeader.last_write:type_name -> holdfast.peer.v1.AppliedWrite
+	13, // 14: holdfast.peer.v1.SnapshotHeader.digest:type_name -> holdfast.peer.v1.HistoryDigest
+	12, // 15: holdfast.peer.v1.SnapshotHeader.earlier_checkpoints:type_name -> holdfast.peer.v1.HistoryHash
+	12, // 16: holdfast.peer.v1.HistoryDigest.current:type_name -> holdfast.peer.v1.HistoryHash
+	12, // 17: holdfast.peer.v1.HistoryDigest.checkpoint:type_name -> holdfast.peer.v1.HistoryHash
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_log_proto_init() }
@@ -1122,7 +1366,7 @@ func file_holdfast_peer_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_peer_v1_log_proto_rawDesc), len(file_holdfast_peer_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

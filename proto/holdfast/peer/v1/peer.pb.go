@@ -76,6 +76,57 @@ func (Lane) EnumDescriptor() ([]byte, []int) {
 	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{0}
 }
 
+// Suspension is why a member that holds a Raft ID takes no part in Raft.
+type Suspension int32
+
+const (
+	Suspension_SUSPENSION_NONE Suspension = 0
+	// No witness vouches for its disk, and too few members are up to do without one.
+	Suspension_SUSPENSION_UNVERIFIED_DISK Suspension = 1
+	Suspension_SUSPENSION_DIVERGED        Suspension = 2
+)
+
+// Enum value maps for Suspension.
+var (
+	Suspension_name = map[int32]string{
+		0: "SUSPENSION_NONE",
+		1: "SUSPENSION_UNVERIFIED_DISK",
+		2: "SUSPENSION_DIVERGED",
+	}
+	Suspension_value = map[string]int32{
+		"SUSPENSION_NONE":            0,
+		"SUSPENSION_UNVERIFIED_DISK": 1,
+		"SUSPENSION_DIVERGED":        2,
+	}
+)
+
+func (x Suspension) Enum() *Suspension {
+	p := new(Suspension)
+	*p = x
+	return p
+}
+
+func (x Suspension) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Suspension) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_peer_v1_peer_proto_enumTypes[1].Descriptor()
+}
+
+func (Suspension) Type() protoreflect.EnumType {
+	return &file_holdfast_peer_v1_peer_proto_enumTypes[1]
+}
+
+func (x Suspension) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Suspension.Descriptor instead.
+func (Suspension) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
 // Hello is the first message of a connection.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -396,8 +447,19 @@ type Status struct {
 	YourRaftId     uint64          `protobuf:"varint,10,opt,name=your_raft_id,json=yourRaftId,proto3" json:"your_raft_id,omitempty"`
 	YourJoinToken  uint64          `protobuf:"fixed64,11,opt,name=your_join_token,json=yourJoinToken,proto3" json:"your_join_token,omitempty"`
 	NextGeneration uint32          `protobuf:"varint,12,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last counter with voting set that this process has heard from the receiver.
+	YourVotingCounter *v1.DiskCounter `protobuf:"bytes,13,opt,name=your_voting_counter,json=yourVotingCounter,proto3" json:"your_voting_counter,omitempty"`
+	// Whether the sender has found that the receiver's committed history differs from its own.
+	YourHistoryDiffers bool `protobuf:"varint,14,opt,name=your_history_differs,json=yourHistoryDiffers,proto3" json:"your_history_differs,omitempty"`
+	// Of the served state. A v0.2.0 controller sends none.
+	Digest *HistoryDigest `protobuf:"bytes,15,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender's Raft term, and the end of its log if it is a voter.
+	Term          uint64     `protobuf:"varint,16,opt,name=term,proto3" json:"term,omitempty"`
+	LastLogIndex  uint64     `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	LastLogTerm   uint64     `protobuf:"varint,18,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
+	Suspension    Suspension `protobuf:"varint,19,opt,name=suspension,proto3,enum=holdfast.peer.v1.Suspension" json:"suspension,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -512,6 +574,55 @@ func (x *Status) GetNextGeneration() uint32 {
 		return x.NextGeneration
 	}
 	return 0
+}
+
+func (x *Status) GetYourVotingCounter() *v1.DiskCounter {
+	if x != nil {
+		return x.YourVotingCounter
+	}
+	return nil
+}
+
+func (x *Status) GetYourHistoryDiffers() bool {
+	if x != nil {
+		return x.YourHistoryDiffers
+	}
+	return false
+}
+
+func (x *Status) GetDigest() *HistoryDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Status) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Status) GetLastLogIndex() uint64 {
+	if x != nil {
+		return x.LastLogIndex
+	}
+	return 0
+}
+
+func (x *Status) GetLastLogTerm() uint64 {
+	if x != nil {
+		return x.LastLogTerm
+	}
+	return 0
+}
+
+func (x *Status) GetSuspension() Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return Suspension_SUSPENSION_NONE
 }
 
 // Forward is proposed only by the leader of term, and only while it is recent.
@@ -982,7 +1093,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\xab\x03\n" +
+	"\x04body\"\x81\x06\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -998,7 +1109,16 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"yourRaftId\x12&\n" +
 	"\x0fyour_join_token\x18\v \x01(\x06R\ryourJoinToken\x12'\n" +
-	"\x0fnext_generation\x18\f \x01(\rR\x0enextGeneration\"T\n" +
+	"\x0fnext_generation\x18\f \x01(\rR\x0enextGeneration\x12M\n" +
+	"\x13your_voting_counter\x18\r \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\x11yourVotingCounter\x120\n" +
+	"\x14your_history_differs\x18\x0e \x01(\bR\x12yourHistoryDiffers\x127\n" +
+	"\x06digest\x18\x0f \x01(\v2\x1f.holdfast.peer.v1.HistoryDigestR\x06digest\x12\x12\n" +
+	"\x04term\x18\x10 \x01(\x04R\x04term\x12$\n" +
+	"\x0elast_log_index\x18\x11 \x01(\x04R\flastLogIndex\x12\"\n" +
+	"\rlast_log_term\x18\x12 \x01(\x04R\vlastLogTerm\x12<\n" +
+	"\n" +
+	"suspension\x18\x13 \x01(\x0e2\x1c.holdfast.peer.v1.SuspensionR\n" +
+	"suspension\"T\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
@@ -1032,7 +1152,12 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\x04Lane\x12\x10\n" +
 	"\fLANE_CONTROL\x10\x00\x12\f\n" +
 	"\bLANE_LOG\x10\x01\x12\x11\n" +
-	"\rLANE_SNAPSHOT\x10\x02BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1;peerv1b\x06proto3"
+	"\rLANE_SNAPSHOT\x10\x02*Z\n" +
+	"\n" +
+	"Suspension\x12\x13\n" +
+	"\x0fSUSPENSION_NONE\x10\x00\x12\x1e\n" +
+	"\x1aSUSPENSION_UNVERIFIED_DISK\x10\x01\x12\x17\n" +
+	"\x13SUSPENSION_DIVERGED\x10\x02BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1;peerv1b\x06proto3"
 
 var (
 	file_holdfast_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -1046,46 +1171,51 @@ func file_holdfast_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_holdfast_peer_v1_peer_proto_rawDescData
 }
 
-var file_holdfast_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_holdfast_peer_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_holdfast_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_holdfast_peer_v1_peer_proto_goTypes = []any{
 	(Lane)(0),               // 0: holdfast.peer.v1.Lane
-	(*Hello)(nil),           // 1: holdfast.peer.v1.Hello
-	(*Message)(nil),         // 2: holdfast.peer.v1.Message
-	(*Status)(nil),          // 3: holdfast.peer.v1.Status
-	(*Forward)(nil),         // 4: holdfast.peer.v1.Forward
-	(*Applied)(nil),         // 5: holdfast.peer.v1.Applied
-	(*CatchUpRequest)(nil),  // 6: holdfast.peer.v1.CatchUpRequest
-	(*CatchUpReply)(nil),    // 7: holdfast.peer.v1.CatchUpReply
-	(*TimeRequest)(nil),     // 8: holdfast.peer.v1.TimeRequest
-	(*TimeReply)(nil),       // 9: holdfast.peer.v1.TimeReply
-	(*TailRequest)(nil),     // 10: holdfast.peer.v1.TailRequest
-	(*TailReply)(nil),       // 11: holdfast.peer.v1.TailReply
-	(*v1.DiskCounter)(nil),  // 12: holdfast.wire.v1.DiskCounter
-	(*v1.ClusterEpoch)(nil), // 13: holdfast.wire.v1.ClusterEpoch
-	(*Entry)(nil),           // 14: holdfast.peer.v1.Entry
+	(Suspension)(0),         // 1: holdfast.peer.v1.Suspension
+	(*Hello)(nil),           // 2: holdfast.peer.v1.Hello
+	(*Message)(nil),         // 3: holdfast.peer.v1.Message
+	(*Status)(nil),          // 4: holdfast.peer.v1.Status
+	(*Forward)(nil),         // 5: holdfast.peer.v1.Forward
+	(*Applied)(nil),         // 6: holdfast.peer.v1.Applied
+	(*CatchUpRequest)(nil),  // 7: holdfast.peer.v1.CatchUpRequest
+	(*CatchUpReply)(nil),    // 8: holdfast.peer.v1.CatchUpReply
+	(*TimeRequest)(nil),     // 9: holdfast.peer.v1.TimeRequest
+	(*TimeReply)(nil),       // 10: holdfast.peer.v1.TimeReply
+	(*TailRequest)(nil),     // 11: holdfast.peer.v1.TailRequest
+	(*TailReply)(nil),       // 12: holdfast.peer.v1.TailReply
+	(*v1.DiskCounter)(nil),  // 13: holdfast.wire.v1.DiskCounter
+	(*v1.ClusterEpoch)(nil), // 14: holdfast.wire.v1.ClusterEpoch
+	(*HistoryDigest)(nil),   // 15: holdfast.peer.v1.HistoryDigest
+	(*Entry)(nil),           // 16: holdfast.peer.v1.Entry
 }
 var file_holdfast_peer_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: holdfast.peer.v1.Hello.lane:type_name -> holdfast.peer.v1.Lane
-	12, // 1: holdfast.peer.v1.Message.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	3,  // 2: holdfast.peer.v1.Message.status:type_name -> holdfast.peer.v1.Status
-	4,  // 3: holdfast.peer.v1.Message.forward:type_name -> holdfast.peer.v1.Forward
-	5,  // 4: holdfast.peer.v1.Message.applied:type_name -> holdfast.peer.v1.Applied
-	6,  // 5: holdfast.peer.v1.Message.catch_up_request:type_name -> holdfast.peer.v1.CatchUpRequest
-	7,  // 6: holdfast.peer.v1.Message.catch_up_reply:type_name -> holdfast.peer.v1.CatchUpReply
-	8,  // 7: holdfast.peer.v1.Message.time_request:type_name -> holdfast.peer.v1.TimeRequest
-	9,  // 8: holdfast.peer.v1.Message.time_reply:type_name -> holdfast.peer.v1.TimeReply
-	10, // 9: holdfast.peer.v1.Message.tail_request:type_name -> holdfast.peer.v1.TailRequest
-	11, // 10: holdfast.peer.v1.Message.tail_reply:type_name -> holdfast.peer.v1.TailReply
-	13, // 11: holdfast.peer.v1.Status.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	12, // 12: holdfast.peer.v1.Status.your_counter:type_name -> holdfast.wire.v1.DiskCounter
-	14, // 13: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
-	14, // 14: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 1: holdfast.peer.v1.Message.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	4,  // 2: holdfast.peer.v1.Message.status:type_name -> holdfast.peer.v1.Status
+	5,  // 3: holdfast.peer.v1.Message.forward:type_name -> holdfast.peer.v1.Forward
+	6,  // 4: holdfast.peer.v1.Message.applied:type_name -> holdfast.peer.v1.Applied
+	7,  // 5: holdfast.peer.v1.Message.catch_up_request:type_name -> holdfast.peer.v1.CatchUpRequest
+	8,  // 6: holdfast.peer.v1.Message.catch_up_reply:type_name -> holdfast.peer.v1.CatchUpReply
+	9,  // 7: holdfast.peer.v1.Message.time_request:type_name -> holdfast.peer.v1.TimeRequest
+	10, // 8: holdfast.peer.v1.Message.time_reply:type_name -> holdfast.peer.v1.TimeReply
+	11, // 9: holdfast.peer.v1.Message.tail_request:type_name -> holdfast.peer.v1.TailRequest
+	12, // 10: holdfast.peer.v1.Message.tail_reply:type_name -> holdfast.peer.v1.TailReply
+	14, // 11: holdfast.peer.v1.Status.epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	13, // 12: holdfast.peer.v1.Status.your_counter:type_name -> holdfast.wire.v1.DiskCounter
+	13, // 13: holdfast.peer.v1.Status.your_voting_counter:type_name -> holdfast.wire.v1.DiskCounter
+	15, // 14: holdfast.peer.v1.Status.digest:type_name -> holdfast.peer.v1.HistoryDigest
+	1,  // 15: holdfast.peer.v1.Status.suspension:type_name -> holdfast.peer.v1.Suspension
+	16, // 16: holdfast.peer.v1.CatchUpReply.entries:type_name -> holdfast.peer.v1.Entry
+	16, // 17: holdfast.peer.v1.TailReply.entries:type_name -> holdfast.peer.v1.Entry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_peer_v1_peer_proto_init() }
@@ -1111,7 +1241,7 @@ func file_holdfast_peer_v1_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_peer_v1_peer_proto_rawDesc), len(file_holdfast_peer_v1_peer_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -177,6 +177,12 @@ func (m *Status) CloneVT() *Status {
 	r.YourRaftId = m.YourRaftId
 	r.YourJoinToken = m.YourJoinToken
 	r.NextGeneration = m.NextGeneration
+	r.YourHistoryDiffers = m.YourHistoryDiffers
+	r.Digest = m.Digest.CloneVT()
+	r.Term = m.Term
+	r.LastLogIndex = m.LastLogIndex
+	r.LastLogTerm = m.LastLogTerm
+	r.Suspension = m.Suspension
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -189,6 +195,13 @@ func (m *Status) CloneVT() *Status {
 			r.YourCounter = vtpb.CloneVT()
 		} else {
 			r.YourCounter = proto.Clone(rhs).(*v1.DiskCounter)
+		}
+	}
+	if rhs := m.YourVotingCounter; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.DiskCounter }); ok {
+			r.YourVotingCounter = vtpb.CloneVT()
+		} else {
+			r.YourVotingCounter = proto.Clone(rhs).(*v1.DiskCounter)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -722,6 +735,31 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.NextGeneration != that.NextGeneration {
+		return false
+	}
+	if equal, ok := interface{}(this.YourVotingCounter).(interface{ EqualVT(*v1.DiskCounter) bool }); ok {
+		if !equal.EqualVT(that.YourVotingCounter) {
+			return false
+		}
+	} else if !proto.Equal(this.YourVotingCounter, that.YourVotingCounter) {
+		return false
+	}
+	if this.YourHistoryDiffers != that.YourHistoryDiffers {
+		return false
+	}
+	if !this.Digest.EqualVT(that.Digest) {
+		return false
+	}
+	if this.Term != that.Term {
+		return false
+	}
+	if this.LastLogIndex != that.LastLogIndex {
+		return false
+	}
+	if this.LastLogTerm != that.LastLogTerm {
+		return false
+	}
+	if this.Suspension != that.Suspension {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1326,6 +1364,76 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspension != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspension))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LastLogTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLogTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.LastLogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLogIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Digest != nil {
+		size, err := m.Digest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
+	if m.YourHistoryDiffers {
+		i--
+		if m.YourHistoryDiffers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.YourVotingCounter != nil {
+		if vtmsg, ok := interface{}(m.YourVotingCounter).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.YourVotingCounter)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.NextGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextGeneration))
@@ -2067,6 +2175,35 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.NextGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextGeneration))
+	}
+	if m.YourVotingCounter != nil {
+		if size, ok := interface{}(m.YourVotingCounter).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.YourVotingCounter)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.YourHistoryDiffers {
+		n += 2
+	}
+	if m.Digest != nil {
+		l = m.Digest.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Term != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
+	if m.LastLogIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLogIndex))
+	}
+	if m.LastLogTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLogTerm))
+	}
+	if m.Suspension != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspension))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3165,6 +3302,182 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YourVotingCounter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.YourVotingCounter == nil {
+				m.YourVotingCounter = &v1.DiskCounter{}
+			}
+			if unmarshal, ok := interface{}(m.YourVotingCounter).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.YourVotingCounter); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YourHistoryDiffers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.YourHistoryDiffers = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Digest == nil {
+				m.Digest = &HistoryDigest{}
+			}
+			if err := m.Digest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLogIndex", wireType)
+			}
+			m.LastLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLogTerm", wireType)
+			}
+			m.LastLogTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLogTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspension", wireType)
+			}
+			m.Suspension = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Suspension |= Suspension(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,6 +45,8 @@ const (
 	// ClusterServiceTransferLeaderProcedure is the fully-qualified name of the ClusterService's
 	// TransferLeader RPC.
 	ClusterServiceTransferLeaderProcedure = "/holdfast.v1.ClusterService/TransferLeader"
+	// ClusterServiceStepTimeProcedure is the fully-qualified name of the ClusterService's StepTime RPC.
+	ClusterServiceStepTimeProcedure = "/holdfast.v1.ClusterService/StepTime"
 	// ClusterServiceRotateSigningKeyProcedure is the fully-qualified name of the ClusterService's
 	// RotateSigningKey RPC.
 	ClusterServiceRotateSigningKeyProcedure = "/holdfast.v1.ClusterService/RotateSigningKey"
@@ -55,6 +57,8 @@ const (
 	ClusterServiceWatchAuditProcedure = "/holdfast.v1.ClusterService/WatchAudit"
 	// LocalServiceRecoverProcedure is the fully-qualified name of the LocalService's Recover RPC.
 	LocalServiceRecoverProcedure = "/holdfast.v1.LocalService/Recover"
+	// LocalServiceTrustDiskProcedure is the fully-qualified name of the LocalService's TrustDisk RPC.
+	LocalServiceTrustDiskProcedure = "/holdfast.v1.LocalService/TrustDisk"
 	// BlockServiceShareBlocksProcedure is the fully-qualified name of the BlockService's ShareBlocks
 	// RPC.
 	BlockServiceShareBlocksProcedure = "/holdfast.v1.BlockService/ShareBlocks"
@@ -65,6 +69,8 @@ type ClusterServiceClient interface {
 	// Works without quorum, and at any lease age.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.ClusterStatus, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
+	// Steps cluster time forward to the controllers' wall clocks.
+	StepTime(context.Context, *v1.StepTimeRequest) (*v1.StepTimeResponse, error)
 	// Commits a new token signing key for the controller that receives the request.
 	RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error)
 	// Streams this controller's pending blocks and committed state. A local read.
@@ -96,6 +102,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("TransferLeader")),
 			connect.WithClientOptions(opts...),
 		),
+		stepTime: connect.NewClient[v1.StepTimeRequest, v1.StepTimeResponse](
+			httpClient,
+			baseURL+ClusterServiceStepTimeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("StepTime")),
+			connect.WithClientOptions(opts...),
+		),
 		rotateSigningKey: connect.NewClient[v1.RotateSigningKeyRequest, v1.RotateSigningKeyResponse](
 			httpClient,
 			baseURL+ClusterServiceRotateSigningKeyProcedure,
@@ -121,6 +133,7 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type clusterServiceClient struct {
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.ClusterStatus]
 	transferLeader   *connect.Client[v1.TransferLeaderRequest, v1.TransferLeaderResponse]
+	stepTime         *connect.Client[v1.StepTimeRequest, v1.StepTimeResponse]
 	rotateSigningKey *connect.Client[v1.RotateSigningKeyRequest, v1.RotateSigningKeyResponse]
 	backup           *connect.Client[v1.BackupRequest, v1.BackupChunk]
 	watchAudit       *connect.Client[v1.WatchAuditRequest, v1.AuditEvent]
@@ -138,6 +151,15 @@ func (c *clusterServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusR
 // TransferLeader calls holdfast.v1.ClusterService.TransferLeader.
 func (c *clusterServiceClient) TransferLeader(ctx context.Context, req *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error) {
 	response, err := c.transferLeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StepTime calls holdfast.v1.ClusterService.StepTime.
+func (c *clusterServiceClient) StepTime(ctx context.Context, req *v1.StepTimeRequest) (*v1.StepTimeResponse, error) {
+	response, err := c.stepTime.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -168,6 +190,8 @@ type ClusterServiceHandler interface {
 	// Works without quorum, and at any lease age.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.ClusterStatus, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
+	// Steps cluster time forward to the controllers' wall clocks.
+	StepTime(context.Context, *v1.StepTimeRequest) (*v1.StepTimeResponse, error)
 	// Commits a new token signing key for the controller that receives the request.
 	RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error)
 	// Streams this controller's pending blocks and committed state. A local read.
@@ -195,6 +219,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("TransferLeader")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceStepTimeHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceStepTimeProcedure,
+		svc.StepTime,
+		connect.WithSchema(clusterServiceMethods.ByName("StepTime")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceRotateSigningKeyHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceRotateSigningKeyProcedure,
 		svc.RotateSigningKey,
@@ -219,6 +249,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceGetStatusHandler.ServeHTTP(w, r)
 		case ClusterServiceTransferLeaderProcedure:
 			clusterServiceTransferLeaderHandler.ServeHTTP(w, r)
+		case ClusterServiceStepTimeProcedure:
+			clusterServiceStepTimeHandler.ServeHTTP(w, r)
 		case ClusterServiceRotateSigningKeyProcedure:
 			clusterServiceRotateSigningKeyHandler.ServeHTTP(w, r)
 		case ClusterServiceBackupProcedure:
@@ -242,6 +274,10 @@ func (UnimplementedClusterServiceHandler) TransferLeader(context.Context, *v1.Tr
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.TransferLeader is not implemented"))
 }
 
+func (UnimplementedClusterServiceHandler) StepTime(context.Context, *v1.StepTimeRequest) (*v1.StepTimeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.StepTime is not implemented"))
+}
+
 func (UnimplementedClusterServiceHandler) RotateSigningKey(context.Context, *v1.RotateSigningKeyRequest) (*v1.RotateSigningKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.RotateSigningKey is not implemented"))
 }
@@ -257,6 +293,8 @@ func (UnimplementedClusterServiceHandler) WatchAudit(context.Context, *v1.WatchA
 // LocalServiceClient is a client for the holdfast.v1.LocalService service.
 type LocalServiceClient interface {
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
+	// Lets a restarted controller vote although no witness vouches for its disk.
+	TrustDisk(context.Context, *v1.TrustDiskRequest) (*v1.TrustDiskResponse, error)
 }
 
 // NewLocalServiceClient constructs a client for the holdfast.v1.LocalService service. By default,
@@ -276,12 +314,19 @@ func NewLocalServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(localServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
+		trustDisk: connect.NewClient[v1.TrustDiskRequest, v1.TrustDiskResponse](
+			httpClient,
+			baseURL+LocalServiceTrustDiskProcedure,
+			connect.WithSchema(localServiceMethods.ByName("TrustDisk")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // localServiceClient implements LocalServiceClient.
 type localServiceClient struct {
-	recover *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	recover   *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	trustDisk *connect.Client[v1.TrustDiskRequest, v1.TrustDiskResponse]
 }
 
 // Recover calls holdfast.v1.LocalService.Recover.
@@ -293,9 +338,20 @@ func (c *localServiceClient) Recover(ctx context.Context, req *v1.RecoverRequest
 	return nil, err
 }
 
+// TrustDisk calls holdfast.v1.LocalService.TrustDisk.
+func (c *localServiceClient) TrustDisk(ctx context.Context, req *v1.TrustDiskRequest) (*v1.TrustDiskResponse, error) {
+	response, err := c.trustDisk.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LocalServiceHandler is an implementation of the holdfast.v1.LocalService service.
 type LocalServiceHandler interface {
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
+	// Lets a restarted controller vote although no witness vouches for its disk.
+	TrustDisk(context.Context, *v1.TrustDiskRequest) (*v1.TrustDiskResponse, error)
 }
 
 // NewLocalServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -311,10 +367,18 @@ func NewLocalServiceHandler(svc LocalServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(localServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	localServiceTrustDiskHandler := connect.NewUnaryHandlerSimple(
+		LocalServiceTrustDiskProcedure,
+		svc.TrustDisk,
+		connect.WithSchema(localServiceMethods.ByName("TrustDisk")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.LocalService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LocalServiceRecoverProcedure:
 			localServiceRecoverHandler.ServeHTTP(w, r)
+		case LocalServiceTrustDiskProcedure:
+			localServiceTrustDiskHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -326,6 +390,10 @@ type UnimplementedLocalServiceHandler struct{}
 
 func (UnimplementedLocalServiceHandler) Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.LocalService.Recover is not implemented"))
+}
+
+func (UnimplementedLocalServiceHandler) TrustDisk(context.Context, *v1.TrustDiskRequest) (*v1.TrustDiskResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.LocalService.TrustDisk is not implemented"))
 }
 
 // BlockServiceClient is a client for the holdfast.v1.BlockService service.

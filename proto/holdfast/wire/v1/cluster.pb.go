@@ -96,12 +96,14 @@ func (x *ClusterEpoch) GetSignature() []byte {
 // DiskCounter grows with a member's durable writes. Witnesses keep the
 // greatest (cluster_epoch, raft_id, counter) for each controller_id.
 type DiskCounter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ControllerId  uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
-	ClusterEpoch  uint64                 `protobuf:"varint,2,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
-	RaftId        uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Counter       uint64                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ControllerId uint32                 `protobuf:"varint,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	ClusterEpoch uint64                 `protobuf:"varint,2,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	RaftId       uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Counter      uint64                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	Signature    []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Whether the member took part in Raft when it wrote counter. It is not signed.
+	Voting        bool `protobuf:"varint,6,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,150 @@ func (x *DiskCounter) GetSignature() []byte {
 	return nil
 }
 
+func (x *DiskCounter) GetVoting() bool {
+	if x != nil {
+		return x.Voting
+	}
+	return false
+}
+
+// WitnessRequest asks a router for a WitnessReport.
+type WitnessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRequest) Reset() {
+	*x = WitnessRequest{}
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRequest) ProtoMessage() {}
+
+func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
+func (*WitnessRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// WitnessReport is a router's evidence for one controller. It is part of the
+// router's first message, and answers a WitnessRequest.
+type WitnessReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the request, or 0.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Cluster time, or 0 if the router has no estimate.
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The greatest epoch that the router has ever heard.
+	ClusterEpoch *ClusterEpoch `protobuf:"bytes,3,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// The greatest counter that the router has ever heard from this controller.
+	GreatestCounter *DiskCounter `protobuf:"bytes,4,opt,name=greatest_counter,json=greatestCounter,proto3" json:"greatest_counter,omitempty"`
+	// The latest one with voting set, if the router has not restarted since.
+	VotingCounter *DiskCounter `protobuf:"bytes,5,opt,name=voting_counter,json=votingCounter,proto3" json:"voting_counter,omitempty"`
+	// Time since the latest lease renewal that any controller has reported. Absent if none has.
+	LeaseAgeMs    *int64 `protobuf:"varint,6,opt,name=lease_age_ms,json=leaseAgeMs,proto3,oneof" json:"lease_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessReport) Reset() {
+	*x = WitnessReport{}
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReport) ProtoMessage() {}
+
+func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
+func (*WitnessReport) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessReport) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetClusterEpoch() *ClusterEpoch {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return nil
+}
+
+func (x *WitnessReport) GetGreatestCounter() *DiskCounter {
+	if x != nil {
+		return x.GreatestCounter
+	}
+	return nil
+}
+
+func (x *WitnessReport) GetVotingCounter() *DiskCounter {
+	if x != nil {
+		return x.VotingCounter
+	}
+	return nil
+}
+
+func (x *WitnessReport) GetLeaseAgeMs() int64 {
+	if x != nil && x.LeaseAgeMs != nil {
+		return *x.LeaseAgeMs
+	}
+	return 0
+}
+
 // Beacon is a cluster time signed by a controller.
 type Beacon struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +330,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +342,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +355,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Beacon) GetTimeMs() int64 {
@@ -249,13 +395,25 @@ const file_holdfast_wire_v1_cluster_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +
 	"\tsigner_id\x18\x03 \x01(\rR\bsignerId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xa8\x01\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xc0\x01\n" +
 	"\vDiskCounter\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\rR\fcontrollerId\x12#\n" +
 	"\rcluster_epoch\x18\x02 \x01(\x04R\fclusterEpoch\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x04R\x06raftId\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"{\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06voting\x18\x06 \x01(\bR\x06voting\"&\n" +
+	"\x0eWitnessRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xcb\x02\n" +
+	"\rWitnessReport\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12C\n" +
+	"\rcluster_epoch\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12H\n" +
+	"\x10greatest_counter\x18\x04 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\x0fgreatestCounter\x12D\n" +
+	"\x0evoting_counter\x18\x05 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\rvotingCounter\x12%\n" +
+	"\flease_age_ms\x18\x06 \x01(\x03H\x00R\n" +
+	"leaseAgeMs\x88\x01\x01B\x0f\n" +
+	"\r_lease_age_ms\"{\n" +
 	"\x06Beacon\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
@@ -274,18 +432,23 @@ func file_holdfast_wire_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_cluster_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_holdfast_wire_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_holdfast_wire_v1_cluster_proto_goTypes = []any{
-	(*ClusterEpoch)(nil), // 0: holdfast.wire.v1.ClusterEpoch
-	(*DiskCounter)(nil),  // 1: holdfast.wire.v1.DiskCounter
-	(*Beacon)(nil),       // 2: holdfast.wire.v1.Beacon
+	(*ClusterEpoch)(nil),   // 0: holdfast.wire.v1.ClusterEpoch
+	(*DiskCounter)(nil),    // 1: holdfast.wire.v1.DiskCounter
+	(*WitnessRequest)(nil), // 2: holdfast.wire.v1.WitnessRequest
+	(*WitnessReport)(nil),  // 3: holdfast.wire.v1.WitnessReport
+	(*Beacon)(nil),         // 4: holdfast.wire.v1.Beacon
 }
 var file_holdfast_wire_v1_cluster_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: holdfast.wire.v1.WitnessReport.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	1, // 1: holdfast.wire.v1.WitnessReport.greatest_counter:type_name -> holdfast.wire.v1.DiskCounter
+	1, // 2: holdfast.wire.v1.WitnessReport.voting_counter:type_name -> holdfast.wire.v1.DiskCounter
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_cluster_proto_init() }
@@ -293,13 +456,14 @@ func file_holdfast_wire_v1_cluster_proto_init() {
 	if File_holdfast_wire_v1_cluster_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_cluster_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_cluster_proto_rawDesc), len(file_holdfast_wire_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

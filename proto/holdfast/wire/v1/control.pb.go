@@ -49,7 +49,7 @@ type RouterMessage struct {
 	//	*RouterMessage_Digest
 	//	*RouterMessage_Revalidate
 	//	*RouterMessage_Renew
-	//	*RouterMessage_Time
+	//	*RouterMessage_Witness
 	Body          isRouterMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -225,10 +225,10 @@ func (x *RouterMessage) GetRenew() *RenewRequest {
 	return nil
 }
 
-func (x *RouterMessage) GetTime() *TimeReply {
+func (x *RouterMessage) GetWitness() *WitnessReport {
 	if x != nil {
-		if x, ok := x.Body.(*RouterMessage_Time); ok {
-			return x.Time
+		if x, ok := x.Body.(*RouterMessage_Witness); ok {
+			return x.Witness
 		}
 	}
 	return nil
@@ -294,8 +294,8 @@ type RouterMessage_Renew struct {
 	Renew *RenewRequest `protobuf:"bytes,15,opt,name=renew,proto3,oneof"`
 }
 
-type RouterMessage_Time struct {
-	Time *TimeReply `protobuf:"bytes,16,opt,name=time,proto3,oneof"`
+type RouterMessage_Witness struct {
+	Witness *WitnessReport `protobuf:"bytes,16,opt,name=witness,proto3,oneof"`
 }
 
 func (*RouterMessage_Hello) isRouterMessage_Body() {}
@@ -326,7 +326,7 @@ func (*RouterMessage_Revalidate) isRouterMessage_Body() {}
 
 func (*RouterMessage_Renew) isRouterMessage_Body() {}
 
-func (*RouterMessage_Time) isRouterMessage_Body() {}
+func (*RouterMessage_Witness) isRouterMessage_Body() {}
 
 type ControllerMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +346,7 @@ type ControllerMessage struct {
 	//	*ControllerMessage_Digest
 	//	*ControllerMessage_Revalidate
 	//	*ControllerMessage_Renew
-	//	*ControllerMessage_Time
+	//	*ControllerMessage_Witness
 	Body          isControllerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -513,10 +513,10 @@ func (x *ControllerMessage) GetRenew() *RenewReply {
 	return nil
 }
 
-func (x *ControllerMessage) GetTime() *TimeRequest {
+func (x *ControllerMessage) GetWitness() *WitnessRequest {
 	if x != nil {
-		if x, ok := x.Body.(*ControllerMessage_Time); ok {
-			return x.Time
+		if x, ok := x.Body.(*ControllerMessage_Witness); ok {
+			return x.Witness
 		}
 	}
 	return nil
@@ -578,8 +578,8 @@ type ControllerMessage_Renew struct {
 	Renew *RenewReply `protobuf:"bytes,15,opt,name=renew,proto3,oneof"`
 }
 
-type ControllerMessage_Time struct {
-	Time *TimeRequest `protobuf:"bytes,16,opt,name=time,proto3,oneof"`
+type ControllerMessage_Witness struct {
+	Witness *WitnessRequest `protobuf:"bytes,16,opt,name=witness,proto3,oneof"`
 }
 
 func (*ControllerMessage_Error) isControllerMessage_Body() {}
@@ -608,7 +608,7 @@ func (*ControllerMessage_Revalidate) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Renew) isControllerMessage_Body() {}
 
-func (*ControllerMessage_Time) isControllerMessage_Body() {}
+func (*ControllerMessage_Witness) isControllerMessage_Body() {}
 
 // Hello is a router's first message. A full LinkReport and PresenceReport
 // follow. A controller accepts it even while it is not ready, because it may
@@ -618,10 +618,8 @@ type Hello struct {
 	// Random for each start of the router process.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Where links and devices reach the router.
-	Address      string        `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	ClusterEpoch *ClusterEpoch `protobuf:"bytes,3,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
-	// The greatest counter that the router has heard from this controller.
-	DiskCounter   *DiskCounter `protobuf:"bytes,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
+	Address       string         `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Witness       *WitnessReport `protobuf:"bytes,5,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,16 +668,9 @@ func (x *Hello) GetAddress() string {
 	return ""
 }
 
-func (x *Hello) GetClusterEpoch() *ClusterEpoch {
+func (x *Hello) GetWitness() *WitnessReport {
 	if x != nil {
-		return x.ClusterEpoch
-	}
-	return nil
-}
-
-func (x *Hello) GetDiskCounter() *DiskCounter {
-	if x != nil {
-		return x.DiskCounter
+		return x.Witness
 	}
 	return nil
 }
@@ -3150,109 +3141,11 @@ func (x *RenewReply) GetRoots() [][]byte {
 	return nil
 }
 
-// TimeRequest asks a router to witness cluster time after a machine reboot.
-type TimeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeRequest) Reset() {
-	*x = TimeRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeRequest) ProtoMessage() {}
-
-func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
-func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *TimeRequest) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-type TimeReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// 0 if the router has no estimate.
-	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeReply) Reset() {
-	*x = TimeReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeReply) ProtoMessage() {}
-
-func (x *TimeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeReply.ProtoReflect.Descriptor instead.
-func (*TimeReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *TimeReply) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *TimeReply) GetTimeMs() int64 {
-	if x != nil {
-		return x.TimeMs
-	}
-	return 0
-}
-
 var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x9a\a\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xa4\a\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -3272,9 +3165,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\x0e \x01(\v2#.holdfast.wire.v1.RevalidateRequestH\x00R\n" +
 	"revalidate\x126\n" +
-	"\x05renew\x18\x0f \x01(\v2\x1e.holdfast.wire.v1.RenewRequestH\x00R\x05renew\x121\n" +
-	"\x04time\x18\x10 \x01(\v2\x1b.holdfast.wire.v1.TimeReplyH\x00R\x04timeB\x06\n" +
-	"\x04body\"\xc1\x06\n" +
+	"\x05renew\x18\x0f \x01(\v2\x1e.holdfast.wire.v1.RenewRequestH\x00R\x05renew\x12;\n" +
+	"\awitness\x18\x10 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportH\x00R\awitnessB\x06\n" +
+	"\x04body\"\xca\x06\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -3293,14 +3186,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\x0e \x01(\v2!.holdfast.wire.v1.RevalidateReplyH\x00R\n" +
 	"revalidate\x124\n" +
-	"\x05renew\x18\x0f \x01(\v2\x1c.holdfast.wire.v1.RenewReplyH\x00R\x05renew\x123\n" +
-	"\x04time\x18\x10 \x01(\v2\x1d.holdfast.wire.v1.TimeRequestH\x00R\x04timeB\x06\n" +
-	"\x04body\"\xca\x01\n" +
+	"\x05renew\x18\x0f \x01(\v2\x1c.holdfast.wire.v1.RenewReplyH\x00R\x05renew\x12<\n" +
+	"\awitness\x18\x10 \x01(\v2 .holdfast.wire.v1.WitnessRequestH\x00R\awitnessB\x06\n" +
+	"\x04body\"\x8a\x01\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12C\n" +
-	"\rcluster_epoch\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12@\n" +
-	"\fdisk_counter\x18\x04 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\vdiskCounter\"S\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
+	"\awitness\x18\x05 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportR\awitnessJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"S\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\"\xc5\x03\n" +
@@ -3490,12 +3382,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\fR\x05roots\"#\n" +
-	"\vTimeRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\":\n" +
-	"\tTimeReply\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x05roots\x18\x02 \x03(\fR\x05rootsBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_control_proto_rawDescOnce sync.Once
@@ -3509,7 +3396,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_control_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouterMessage)(nil),     // 0: holdfast.wire.v1.RouterMessage
 	(*ControllerMessage)(nil), // 1: holdfast.wire.v1.ControllerMessage
@@ -3552,12 +3439,12 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RevalidateReply)(nil),   // 38: holdfast.wire.v1.RevalidateReply
 	(*RenewRequest)(nil),      // 39: holdfast.wire.v1.RenewRequest
 	(*RenewReply)(nil),        // 40: holdfast.wire.v1.RenewReply
-	(*TimeRequest)(nil),       // 41: holdfast.wire.v1.TimeRequest
-	(*TimeReply)(nil),         // 42: holdfast.wire.v1.TimeReply
-	(*v1.Error)(nil),          // 43: holdfast.v1.Error
-	(*ClusterEpoch)(nil),      // 44: holdfast.wire.v1.ClusterEpoch
+	(*WitnessReport)(nil),     // 41: holdfast.wire.v1.WitnessReport
+	(*v1.Error)(nil),          // 42: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 43: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 44: holdfast.wire.v1.Beacon
 	(*DiskCounter)(nil),       // 45: holdfast.wire.v1.DiskCounter
-	(*Beacon)(nil),            // 46: holdfast.wire.v1.Beacon
+	(*ClusterEpoch)(nil),      // 46: holdfast.wire.v1.ClusterEpoch
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -3574,8 +3461,8 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	35, // 11: holdfast.wire.v1.RouterMessage.digest:type_name -> holdfast.wire.v1.DigestRequest
 	37, // 12: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
 	39, // 13: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	42, // 14: holdfast.wire.v1.RouterMessage.time:type_name -> holdfast.wire.v1.TimeReply
-	43, // 15: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	41, // 14: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	42, // 15: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	4,  // 16: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	5,  // 17: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
 	33, // 18: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
@@ -3588,41 +3475,40 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	36, // 25: holdfast.wire.v1.ControllerMessage.digest:type_name -> holdfast.wire.v1.DigestReply
 	38, // 26: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
 	40, // 27: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	41, // 28: holdfast.wire.v1.ControllerMessage.time:type_name -> holdfast.wire.v1.TimeRequest
-	44, // 29: holdfast.wire.v1.Hello.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	45, // 30: holdfast.wire.v1.Hello.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	46, // 31: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	45, // 32: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	44, // 33: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	6,  // 34: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	7,  // 35: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	8,  // 36: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	10, // 37: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	12, // 38: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	13, // 39: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	46, // 40: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	17, // 41: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	13, // 42: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	19, // 43: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	13, // 44: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	21, // 45: holdfast.wire.v1.DialRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	13, // 46: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	25, // 47: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	26, // 48: holdfast.wire.v1.DelegateRequest.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	33, // 49: holdfast.wire.v1.DelegateReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	30, // 50: holdfast.wire.v1.RerouteRequest.circuits:type_name -> holdfast.wire.v1.Reroute
-	21, // 51: holdfast.wire.v1.RerouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	26, // 52: holdfast.wire.v1.Reroute.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	33, // 53: holdfast.wire.v1.RerouteReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	32, // 54: holdfast.wire.v1.Revoke.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
-	32, // 55: holdfast.wire.v1.Release.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
-	25, // 56: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	13, // 57: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	43, // 28: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	41, // 29: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	44, // 30: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	45, // 31: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	46, // 32: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	6,  // 33: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	7,  // 34: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	8,  // 35: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	10, // 36: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	12, // 37: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	13, // 38: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	44, // 39: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	17, // 40: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	13, // 41: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	19, // 42: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	13, // 43: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	21, // 44: holdfast.wire.v1.DialRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	13, // 45: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	25, // 46: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	26, // 47: holdfast.wire.v1.DelegateRequest.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	33, // 48: holdfast.wire.v1.DelegateReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	30, // 49: holdfast.wire.v1.RerouteRequest.circuits:type_name -> holdfast.wire.v1.Reroute
+	21, // 50: holdfast.wire.v1.RerouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	26, // 51: holdfast.wire.v1.Reroute.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	33, // 52: holdfast.wire.v1.RerouteReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	32, // 53: holdfast.wire.v1.Revoke.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
+	32, // 54: holdfast.wire.v1.Release.circuits:type_name -> holdfast.wire.v1.CircuitEpoch
+	25, // 55: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	13, // 56: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -3647,7 +3533,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*RouterMessage_Digest)(nil),
 		(*RouterMessage_Revalidate)(nil),
 		(*RouterMessage_Renew)(nil),
-		(*RouterMessage_Time)(nil),
+		(*RouterMessage_Witness)(nil),
 	}
 	file_holdfast_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControllerMessage_Error)(nil),
@@ -3663,7 +3549,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*ControllerMessage_Digest)(nil),
 		(*ControllerMessage_Revalidate)(nil),
 		(*ControllerMessage_Renew)(nil),
-		(*ControllerMessage_Time)(nil),
+		(*ControllerMessage_Witness)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3671,7 +3557,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -167,12 +167,12 @@ func (m *RouterMessage_Renew) CloneVT() isRouterMessage_Body {
 	return r
 }
 
-func (m *RouterMessage_Time) CloneVT() isRouterMessage_Body {
+func (m *RouterMessage_Witness) CloneVT() isRouterMessage_Body {
 	if m == nil {
-		return (*RouterMessage_Time)(nil)
+		return (*RouterMessage_Witness)(nil)
 	}
-	r := new(RouterMessage_Time)
-	r.Time = m.Time.CloneVT()
+	r := new(RouterMessage_Witness)
+	r.Witness = m.Witness.CloneVT()
 	return r
 }
 
@@ -321,12 +321,12 @@ func (m *ControllerMessage_Renew) CloneVT() isControllerMessage_Body {
 	return r
 }
 
-func (m *ControllerMessage_Time) CloneVT() isControllerMessage_Body {
+func (m *ControllerMessage_Witness) CloneVT() isControllerMessage_Body {
 	if m == nil {
-		return (*ControllerMessage_Time)(nil)
+		return (*ControllerMessage_Witness)(nil)
 	}
-	r := new(ControllerMessage_Time)
-	r.Time = m.Time.CloneVT()
+	r := new(ControllerMessage_Witness)
+	r.Witness = m.Witness.CloneVT()
 	return r
 }
 
@@ -337,8 +337,7 @@ func (m *Hello) CloneVT() *Hello {
 	r := new(Hello)
 	r.Incarnation = m.Incarnation
 	r.Address = m.Address
-	r.ClusterEpoch = m.ClusterEpoch.CloneVT()
-	r.DiskCounter = m.DiskCounter.CloneVT()
+	r.Witness = m.Witness.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1261,41 +1260,6 @@ func (m *RenewReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *TimeRequest) CloneVT() *TimeRequest {
-	if m == nil {
-		return (*TimeRequest)(nil)
-	}
-	r := new(TimeRequest)
-	r.Nonce = m.Nonce
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *TimeRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *TimeReply) CloneVT() *TimeReply {
-	if m == nil {
-		return (*TimeReply)(nil)
-	}
-	r := new(TimeReply)
-	r.Nonce = m.Nonce
-	r.TimeMs = m.TimeMs
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *TimeReply) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (this *RouterMessage) EqualVT(that *RouterMessage) bool {
 	if this == that {
 		return true
@@ -1677,8 +1641,8 @@ func (this *RouterMessage_Renew) EqualVT(thatIface isRouterMessage_Body) bool {
 	return true
 }
 
-func (this *RouterMessage_Time) EqualVT(thatIface isRouterMessage_Body) bool {
-	that, ok := thatIface.(*RouterMessage_Time)
+func (this *RouterMessage_Witness) EqualVT(thatIface isRouterMessage_Body) bool {
+	that, ok := thatIface.(*RouterMessage_Witness)
 	if !ok {
 		return false
 	}
@@ -1688,12 +1652,12 @@ func (this *RouterMessage_Time) EqualVT(thatIface isRouterMessage_Body) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Time, that.Time; p != q {
+	if p, q := this.Witness, that.Witness; p != q {
 		if p == nil {
-			p = &TimeReply{}
+			p = &WitnessReport{}
 		}
 		if q == nil {
-			q = &TimeReply{}
+			q = &WitnessReport{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2062,8 +2026,8 @@ func (this *ControllerMessage_Renew) EqualVT(thatIface isControllerMessage_Body)
 	return true
 }
 
-func (this *ControllerMessage_Time) EqualVT(thatIface isControllerMessage_Body) bool {
-	that, ok := thatIface.(*ControllerMessage_Time)
+func (this *ControllerMessage_Witness) EqualVT(thatIface isControllerMessage_Body) bool {
+	that, ok := thatIface.(*ControllerMessage_Witness)
 	if !ok {
 		return false
 	}
@@ -2073,12 +2037,12 @@ func (this *ControllerMessage_Time) EqualVT(thatIface isControllerMessage_Body) 
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Time, that.Time; p != q {
+	if p, q := this.Witness, that.Witness; p != q {
 		if p == nil {
-			p = &TimeRequest{}
+			p = &WitnessRequest{}
 		}
 		if q == nil {
-			q = &TimeRequest{}
+			q = &WitnessRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2099,10 +2063,7 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if this.Address != that.Address {
 		return false
 	}
-	if !this.ClusterEpoch.EqualVT(that.ClusterEpoch) {
-		return false
-	}
-	if !this.DiskCounter.EqualVT(that.DiskCounter) {
+	if !this.Witness.EqualVT(that.Witness) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3346,47 +3307,6 @@ func (this *RenewReply) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *TimeRequest) EqualVT(that *TimeRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Nonce != that.Nonce {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *TimeRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TimeRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *TimeReply) EqualVT(that *TimeReply) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Nonce != that.Nonce {
-		return false
-	}
-	if this.TimeMs != that.TimeMs {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *TimeReply) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TimeReply)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (m *RouterMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3756,15 +3676,15 @@ func (m *RouterMessage_Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *RouterMessage_Time) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RouterMessage_Witness) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RouterMessage_Time) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RouterMessage_Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Time != nil {
-		size, err := m.Time.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Witness != nil {
+		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4141,15 +4061,15 @@ func (m *ControllerMessage_Renew) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ControllerMessage_Time) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ControllerMessage_Witness) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ControllerMessage_Time) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ControllerMessage_Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Time != nil {
-		size, err := m.Time.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Witness != nil {
+		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4198,25 +4118,15 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DiskCounter != nil {
-		size, err := m.DiskCounter.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Witness != nil {
+		size, err := m.Witness.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x22
-	}
-	if m.ClusterEpoch != nil {
-		size, err := m.ClusterEpoch.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x2a
 	}
 	if len(m.Address) > 0 {
 		i -= len(m.Address)
@@ -6498,89 +6408,6 @@ func (m *RenewReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *TimeRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *TimeRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *TimeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Nonce != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
-		i--
-		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *TimeReply) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *TimeReply) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *TimeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.TimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Nonce != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
-		i--
-		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *RouterMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6793,14 +6620,14 @@ func (m *RouterMessage_Renew) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *RouterMessage_Time) SizeVT() (n int) {
+func (m *RouterMessage_Witness) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Time != nil {
-		l = m.Time.SizeVT()
+	if m.Witness != nil {
+		l = m.Witness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -7011,14 +6838,14 @@ func (m *ControllerMessage_Renew) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ControllerMessage_Time) SizeVT() (n int) {
+func (m *ControllerMessage_Witness) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Time != nil {
-		l = m.Time.SizeVT()
+	if m.Witness != nil {
+		l = m.Witness.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -7038,12 +6865,8 @@ func (m *Hello) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ClusterEpoch != nil {
-		l = m.ClusterEpoch.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.DiskCounter != nil {
-		l = m.DiskCounter.SizeVT()
+	if m.Witness != nil {
+		l = m.Witness.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -7926,35 +7749,6 @@ func (m *RenewReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *TimeRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Nonce != 0 {
-		n += 9
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *TimeReply) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Nonce != 0 {
-		n += 9
-	}
-	if m.TimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *RouterMessage) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -8587,7 +8381,7 @@ func (m *RouterMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8614,16 +8408,16 @@ func (m *RouterMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*RouterMessage_Time); ok {
-				if err := oneof.Time.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if oneof, ok := m.Body.(*RouterMessage_Witness); ok {
+				if err := oneof.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &TimeReply{}
-				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				v := &WitnessReport{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &RouterMessage_Time{Time: v}
+				m.Body = &RouterMessage_Witness{Witness: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9255,7 +9049,7 @@ func (m *ControllerMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9282,16 +9076,16 @@ func (m *ControllerMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ControllerMessage_Time); ok {
-				if err := oneof.Time.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if oneof, ok := m.Body.(*ControllerMessage_Witness); ok {
+				if err := oneof.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &TimeRequest{}
-				if err := v.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				v := &WitnessRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &ControllerMessage_Time{Time: v}
+				m.Body = &ControllerMessage_Witness{Witness: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9395,9 +9189,9 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Address = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 3:
+		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9424,46 +9218,10 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ClusterEpoch == nil {
-				m.ClusterEpoch = &ClusterEpoch{}
+			if m.Witness == nil {
+				m.Witness = &WitnessReport{}
 			}
-			if err := m.ClusterEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskCounter", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.DiskCounter == nil {
-				m.DiskCounter = &DiskCounter{}
-			}
-			if err := m.DiskCounter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Witness.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -15212,163 +14970,6 @@ func (m *RenewReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Roots = append(m.Roots, make([]byte, postIndex-iNdEx))
 			copy(m.Roots[len(m.Roots)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *TimeRequest) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *TimeRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: TimeRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TimeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
-			}
-			m.Nonce = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *TimeReply) UnmarshalVT(dAtA []byte) error {
-	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
-}
-
-func (m *TimeReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
-	dEpTh--
-	if dEpTh < 0 {
-		return protohelpers.ErrRecursionDepth
-	}
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: TimeReply: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TimeReply: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
-			}
-			m.Nonce = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
-			}
-			m.TimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// slowNetwork delays the TCP connect, and everything that the client sends, by roundTrip.
+type slowNetwork struct {
+	wire.TCP
+	roundTrip time.Duration
+}
+
+func (n slowNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	time.Sleep(n.roundTrip)
+	conn, err := n.TCP.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &slowConn{Conn: conn, roundTrip: n.roundTrip}, nil
+}
+
+type slowConn struct {
+	net.Conn
+	roundTrip time.Duration
+	// lastWritten is closed once the latest Write has reached Conn.
+	lastWritten atomic.Pointer[chan struct{}]
+}
+
+func (c *slowConn) Write(data []byte) (int, error) {
+	content, written := bytes.Clone(data), make(chan struct{})
+	previous := c.lastWritten.Swap(&written)
+	time.AfterFunc(c.roundTrip, func() {
+		if previous != nil {
+			<-*previous
+		}
+		_, _ = c.Conn.Write(content)
+		close(written)
+	})
+	return len(data), nil
+}
+
+func TestWriteSucceedsOnASlowPath(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Second, 2 * time.Second} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			_, identityFile := startFakes(t, 2)
+			c := must(Open(identityFile, Options{Network: slowNetwork{roundTrip: roundTrip}}))
+			defer c.Close()
+			requireWriteCode(t, c, "slow", 0)
+		})
+	}
+}
+
+// Three round trips of 250 ms leave time for a refusal within a second, and four do not.
+func TestNewClientDoesNotWaitForItsProbe(t *testing.T) {
+	fakes, identityFile := startFakes(t, 1)
+	fakes[0].withholdsProbes.Store(true)
+	fakes[0].setResult(0, apierror.NoQuorum)
+	requireWriteCode(t, openClient(t, identityFile), "first", apierror.NoQuorum)
+}
+
+func TestResolveSendsTheAgeOfAnUnknownRequest(t *testing.T) {
+	fakes, identityFile := startFakes(t, 1)
+	fakes[0].setResult(0, apierror.OutcomeUnknown)
+	requireWriteCode(t, openClient(t, identityFile), "sent", apierror.OutcomeUnknown)
+	for requestID, expectedAge := range map[string]bool{"sent": true, "foreign": false} {
+		if response := must(openClient(t, identityFile).ResolveRequest(t.Context(), requestID)); (response.UnknownReason == "") != expectedAge {
+			t.Errorf("request %q: response = %v, expected an age: %t", requestID, response, expectedAge)
+		}
+	}
+}
+
+func (f *fakeController) ResolveRequest(_ context.Context, request *apiv1.ResolveRequestRequest) (*apiv1.ResolveRequestResponse, error) {
+	if request.AgeMs == nil {
+		return &apiv1.ResolveRequestResponse{UnknownReason: "no age"}, nil
+	}
+	return &apiv1.ResolveRequestResponse{}, nil
+}

@@ -1,0 +1,119 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// With one tick, each timeout leaves more than 250 ms of the promised second for the client's round trip.
+const (
+	// quorumTimeout is how long a request outlives its arrival or the last proof of quorum.
+	quorumTimeout = 450 * time.Millisecond
+	// inFlightTimeout replaces it for a forwarded write, whose last proof can be one
+	// round interval and two round trips old while there is quorum.
+	inFlightTimeout = 600 * time.Millisecond
+	// slowQuorumTimeout replaces both while the leader and a majority are heard.
+	slowQuorumTimeout = 650 * time.Millisecond
+	// lostQuorumTimeout applies to a request that arrives after quorum is known to be lost.
+	// A client that has just connected has spent three round trips by the time of the answer.
+	lostQuorumTimeout = 100 * time.Millisecond
+)
+
+const (
+	// maxElectionDuration is the time without a proof after which no election explains it.
+	maxElectionDuration = 3 * electionTimeout
+	// minPauseDuration is the gap between two ticks that counts as a pause of this process.
+	minPauseDuration = 4 * TickInterval
+	// resumeTimeout lets one round complete after a pause, in which no answer could be read.
+	resumeTimeout = 200 * time.Millisecond
+)
+
+// expireRequests ends the requests that have run out of time, and repeats writes that may be lost.
+func (c *Core) expireRequests() {
+	state := &c.requests
+	if len(state.all) == 0 {
+		return
+	}
+	c.resolveRegionWaits()
+	unsentLimit, inFlightLimit := c.selectTimeouts()
+	for _, request := range state.all {
+		if request.phase == awaitingQuorum || request.phase == awaitingApply {
+			c.checkDeadline(request, unsentLimit, inFlightLimit)
+		}
+	}
+	isFinished := func(request *openRequest) bool { return request.phase == finished }
+	state.all, state.unproved = slices.DeleteFunc(state.all, isFinished), slices.DeleteFunc(state.unproved, isFinished)
+	state.reads = slices.DeleteFunc(state.reads, isFinished)
+}
+
+// selectTimeouts tells a slow cluster from a lost one by who has been heard. That proves no quorum.
+func (c *Core) selectTimeouts() (unsentLimit, inFlightLimit time.Duration) {
+	var heardAts []clock.Instant
+	for _, member := range c.log.membership.GetMembers() {
+		if !member.Learner {
+			heardAts = append(heardAts, c.getLastHeard(member.RaftId))
+		}
+	}
+	if len(heardAts) == 0 {
+		return quorumTimeout, inFlightTimeout
+	}
+	slices.Sort(heardAts)
+	majorityHeardAt := heardAts[(len(heardAts)-1)/2]
+	hearsMajority := c.now.Sub(majorityHeardAt) < quorumTimeout
+	hearsLeader := c.election.leader != raft.None && c.now.Sub(c.getLastHeard(c.election.leader)) < quorumTimeout
+	// A follower that hears only its leader can still prove quorum.
+	lostMajority := !hearsMajority && c.renewal.quorumAt < majorityHeardAt.Add(statusInterval+TickInterval)
+	// This covers a member that hears its peers while they cannot hear it.
+	proofOverdue := c.now.Sub(c.renewal.quorumAt) >= maxElectionDuration && c.uptime-c.election.electedAt >= maxElectionDuration
+	switch {
+	case lostMajority && c.uptime >= peerTimeout || proofOverdue:
+		return lostQuorumTimeout, inFlightTimeout
+	case hearsMajority && hearsLeader:
+		return slowQuorumTimeout, slowQuorumTimeout
+	default:
+		return quorumTimeout, inFlightTimeout
+	}
+}
+
+// getLastHeard returns when the holder of raftID last sent a message, or never.
+func (c *Core) getLastHeard(raftID uint64) clock.Instant {
+	if raftID == c.disk.metadata.RaftId {
+		return c.now
+	}
+	if peer := c.findPeer(getController(raftID)); peer != nil && peer.status.GetRaftId() == raftID {
+		return peer.messageAt
+	}
+	return never
+}
+
+func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration) {
+	elapsed := c.now.Sub(request.arrivedAt)
+	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
+	var err error
+	switch {
+	case c.now.Sub(c.resumedAt) < resumeTimeout:
+	case request.proposal == nil && unprovedFor >= unsentLimit:
+		err = c.explainRefusal(unsentLimit)
+	case request.proposal == nil && elapsed >= maxReadDuration:
+		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
+	case request.proposal == nil:
+	case unprovedFor >= inFlightLimit:
+		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
+	case elapsed >= MaxWriteDuration:
+		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
+	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:
+		// A large write may be in the log but slow to apply, and a duplicate would add to that work.
+		request.required.index = c.log.getLastIndex()
+	case c.election.leader != raft.None && c.renewal.quorumAt > request.changedAt &&
+		(c.getTerm() != request.forwardTerm || c.hasApplied(request.required)):
+		c.queueForward(request)
+	}
+	if err != nil {
+		c.finishRequest(request, Response{Err: err})
+	}
+}

@@ -1,0 +1,57 @@
+package netdial
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// lookupTimeout lets the resolver outwait silent name servers, at 5 s each by default.
+	lookupTimeout = 30 * time.Second
+	// handshakeRoundTrips is how many times as long as the TCP connect a TLS handshake may take.
+	handshakeRoundTrips = 4
+)
+
+// DialFunc opens a TCP connection to a HOST:PORT.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// DialTLS connects to address and returns the duration of the TLS handshake, which is about
+// one round trip. The TCP connect and the handshake each get stepTimeout, and the handshake
+// more on a slow path. Name resolution has a separate timeout.
+func DialTLS(ctx context.Context, dial DialFunc, address string, config *tls.Config, stepTimeout time.Duration) (*tls.Conn, time.Duration, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(stepTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
+	var connectStart atomic.Pointer[time.Time]
+	connectStart.Store(new(time.Now()))
+	socket, err := dial(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { timer.Reset(lookupTimeout) },
+		DNSDone: func(httptrace.DNSDoneInfo) {
+			connectStart.Store(new(time.Now()))
+			timer.Reset(stepTimeout)
+		},
+	}), address)
+	if err != nil && ctx.Err() != nil {
+		return nil, 0, fmt.Errorf("connect to %s: %w", address, context.Cause(ctx))
+	} else if err != nil {
+		return nil, 0, err
+	}
+
+	handshakeStart := time.Now()
+	timer.Reset(max(stepTimeout, handshakeRoundTrips*handshakeStart.Sub(*connectStart.Load())))
+	conn := tls.Client(socket, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		return nil, 0, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	return conn, time.Since(handshakeStart), nil
+}
