@@ -97,6 +97,12 @@ func (n *Node) drainInputs() {
 }
 
 func (n *Node) performEffects(effects core.Effects) {
+	isLeader, commitIndex := n.core.Progress()
+	progress := commitIndex << 1
+	if isLeader {
+		progress++
+	}
+	n.progress.Store(progress)
 	record := n.core.LeaseRecord()
 	if record != n.loop.record {
 		n.loop.record = record

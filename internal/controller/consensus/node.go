@@ -92,7 +92,9 @@ type Node struct {
 	batches     chan *peerv1.LogBatch
 	loop        loopState
 
-	view          atomic.Pointer[view]
+	view atomic.Pointer[view]
+	// progress is the commit index shifted left by one, plus 1 if the member leads.
+	progress      atomic.Uint64
 	signedCounter atomic.Pointer[wirev1.DiskCounter]
 	served        atomic.Pointer[servedIndex]
 
@@ -200,6 +202,13 @@ func (n *Node) SetCredentials(credentials *pki.Credentials) { n.transport.SetCre
 
 // Lease returns the input of lease.Check.
 func (n *Node) Lease() *lease.Lease { return n.lease }
+
+// ReadProgress returns whether this member leads, and the greatest index that it knows to be committed.
+// A leader publishes that index before it tells any follower. It takes no lock and does not allocate.
+func (n *Node) ReadProgress() (isLeader bool, commitIndex uint64) {
+	progress := n.progress.Load()
+	return progress&1 == 1, progress >> 1
+}
 
 // Done is closed once the node has stopped, by Close or by a failure.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }

@@ -202,3 +202,18 @@ func TestSurvivorsConvergeWithoutLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderPublishesItsCommitIndexFirst(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, nil, "east", "central", "west")
+	leader, follower := cluster.members[0], cluster.members[1]
+	cluster.transferLeader(leader)
+	for range 20 {
+		term := follower.node().Status().Term
+		written := cluster.writeIdentities(follower, 1)
+		isLeader, commitIndex := leader.node().ReadProgress()
+		if status := follower.node().Status(); status.Term == term && status.Leader == 1 && (!isLeader || commitIndex < written.Index) {
+			t.Fatalf("isLeader = %t, commitIndex = %d after a follower acknowledged index=%d", isLeader, commitIndex, written.Index)
+		}
+	}
+}

@@ -89,3 +89,8 @@ func getRole(member *peerv1.Member, heldRaftID uint64) Role {
 		return RoleVoter
 	}
 }
+
+// Progress returns whether this member leads, and the greatest index that it knows to be committed.
+func (c *Core) Progress() (isLeader bool, commitIndex uint64) {
+	return c.election.isLeader, max(c.disk.hardState.Commit, c.history.getTail().index)
+}
