@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -119,11 +120,13 @@ func TestPeerConnectionNeedsCommittedKeys(t *testing.T) {
 	} {
 		secured, err := wire.DialTLS(t.Context(), wire.TCP{}, server.object.Address, testCase.credentials.ClientTLS(wire.ProtocolPeer, pki.RoleController))
 		requireNoError(t, err)
-		conn := wire.NewConn(secured, wire.Limits{MaxQueueSize: 1 << 10})
-		requireNoError(t, conn.SendMessage(&peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT}))
+		hello, err := transport.AppendMessage(nil, &peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT})
+		requireNoError(t, err)
+		_, err = secured.Write(hello)
+		requireNoError(t, err)
 		if _, err := replica.VerifySnapshot(secured); (err == nil) != testCase.expectedSnapshot {
 			t.Errorf("%s: error = %v, expected a snapshot: %t", testCase.name, err, testCase.expectedSnapshot)
 		}
-		conn.Close()
+		_ = secured.NetConn().Close()
 	}
 }

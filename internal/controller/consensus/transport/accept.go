@@ -12,30 +12,29 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
 // HandleConn serves an accepted connection until it ends, and closes it.
 func (t *Transport) HandleConn(secured *tls.Conn) {
-	conn := wire.NewConn(secured, limits)
-	defer conn.Close()
+	conn := &frameConn{secured: secured}
+	defer conn.close()
 	if err := t.serveConn(secured, conn); err != nil {
 		t.options.Logger.Debug("peer connection ended", "remote_address", secured.RemoteAddr(), "error", err)
 	}
 }
 
-func (t *Transport) serveConn(secured *tls.Conn, conn *wire.Conn) error {
+func (t *Transport) serveConn(secured *tls.Conn, conn *frameConn) error {
 	peer, err := t.authenticate(secured)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(peer.ctx)
 	defer cancel()
-	context.AfterFunc(ctx, conn.Close)
+	context.AfterFunc(ctx, conn.close)
 
 	_ = secured.SetReadDeadline(time.Now().Add(idleTimeout))
-	_, payload, err := conn.ReadFrame()
+	payload, err := conn.readFrame()
 	if err != nil {
 		return err
 	}
@@ -54,10 +53,10 @@ func (t *Transport) serveConn(secured *tls.Conn, conn *wire.Conn) error {
 	}
 
 	if replaced := peer.inbound[hello.Lane].Swap(conn); replaced != nil {
-		replaced.Close()
+		replaced.close()
 	}
 	go func() {
-		for ctx.Err() == nil && conn.Send(wire.FrameSegment) == nil {
+		for ctx.Err() == nil && conn.sendKeepalive() == nil {
 			waitForTimeout(ctx, keepaliveInterval)
 		}
 	}()
@@ -69,9 +68,9 @@ func (t *Transport) serveConn(secured *tls.Conn, conn *wire.Conn) error {
 	return err
 }
 
-func (t *Transport) receiveMessages(sender ids.Controller, conn *wire.Conn) error {
+func (t *Transport) receiveMessages(sender ids.Controller, conn *frameConn) error {
 	for {
-		_, payload, err := conn.ReadFrame()
+		payload, err := conn.readFrame()
 		if err != nil {
 			return err
 		}

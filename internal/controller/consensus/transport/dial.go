@@ -24,22 +24,22 @@ func (t *Transport) dialTLS(ctx context.Context, address string) (*tls.Conn, err
 }
 
 // dial connects to expected at address and sends hello.
-func (t *Transport) dial(expected *link, address string, hello *peerv1.Hello) (*wire.Conn, *tls.Conn, error) {
+func (t *Transport) dial(expected *link, address string, hello *peerv1.Hello) (*frameConn, *tls.Conn, error) {
 	secured, err := t.dialTLS(expected.ctx, address)
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := wire.NewConn(secured, limits)
+	conn := &frameConn{secured: secured}
 	actual, err := t.authenticate(secured)
 	if err == nil && actual != expected {
 		err = fmt.Errorf("address=%s belongs to controller_id=%d, expected %d", address, actual.info.Id, expected.info.Id)
 	}
 	if err == nil {
 		hello.Address = t.options.AdvertiseAddress
-		err = conn.SendMessage(hello)
+		err = conn.sendMessage(hello)
 	}
 	if err != nil {
-		conn.Close()
+		conn.close()
 		return nil, nil, err
 	}
 	return conn, secured, nil
@@ -82,15 +82,15 @@ func (t *Transport) maintainLane(peer *link, lane peerv1.Lane) {
 			continue
 		}
 		failureCount = 0
-		stop := context.AfterFunc(peer.ctx, conn.Close)
+		stop := context.AfterFunc(peer.ctx, conn.close)
 		peer.outbound[lane].Store(conn)
 		keepaliveCount := 0
 		for ; err == nil; keepaliveCount++ {
 			_ = secured.SetReadDeadline(time.Now().Add(idleTimeout))
-			_, _, err = conn.ReadFrame()
+			_, err = conn.readFrame()
 		}
 		peer.outbound[lane].Store(nil)
-		conn.Close()
+		conn.close()
 		stop()
 		// A peer that refuses this controller would otherwise pay for ten handshakes a second.
 		if keepaliveCount == 1 {
@@ -136,8 +136,8 @@ func (t *Transport) FetchSnapshot(source ids.Controller, epochTag uint64, consum
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(peer.ctx, conn.Close)()
+	defer conn.close()
+	defer context.AfterFunc(peer.ctx, conn.close)()
 	return consume(deadlineConn{secured})
 }
 

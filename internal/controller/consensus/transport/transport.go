@@ -35,9 +35,6 @@ const (
 	logQueueLength = 8192
 )
 
-// limits admit a whole uncommitted log in one frame. Peers are authenticated before their first frame.
-var limits = wire.Limits{MaxFrameSize: 256 << 20, MaxQueueSize: 64 << 20}
-
 // Options configures a Transport. The callbacks run on its goroutines.
 type Options struct {
 	Credentials      *pki.Credentials
@@ -75,13 +72,13 @@ type link struct {
 	info *wirev1.ControllerInfo
 	// announcedAddress is from the peer's last Hello. Transport.mutex guards it and info.Address.
 	announcedAddress  string
-	outbound, inbound [messageLaneCount]atomic.Pointer[wire.Conn]
+	outbound, inbound [messageLaneCount]atomic.Pointer[frameConn]
 	// logQueue holds the messages of LANE_LOG until they are encoded. Their entries are shared with the log.
 	logQueue chan queuedMessage
 }
 
 type queuedMessage struct {
-	conn    *wire.Conn
+	conn    *frameConn
 	message core.Message
 }
 
@@ -203,7 +200,7 @@ func (t *Transport) drainLogQueue(peer *link) {
 	}
 }
 
-func (t *Transport) encodeAndSend(conn *wire.Conn, message core.Message) {
+func (t *Transport) encodeAndSend(conn *frameConn, message core.Message) {
 	if message.Raft != nil {
 		encoded, err := proto.Marshal(message.Raft)
 		if err != nil {
@@ -213,5 +210,5 @@ func (t *Transport) encodeAndSend(conn *wire.Conn, message core.Message) {
 		message.Body.Body = &peerv1.Message_Raft{Raft: encoded}
 	}
 	// An error closes the connection, and maintainLane replaces it.
-	_ = conn.SendMessage(message.Body)
+	_ = conn.sendMessage(message.Body)
 }
