@@ -53,7 +53,7 @@ faults:
 
 windows:
   - {name: before_fire, from: 0s, until: 10s}
-  - {name: after_fire, from: 10s, until: 55s}
-  - {name: after_return, from: 55s, until: 80s}
+  - {name: after_fire, from: 10s, until: 55s, warm_goal: 400ms}
+  - {name: after_return, from: 55s, until: 80s, warm_goal: 400ms}
 
 require: [P1, P2, P3, P5]

@@ -108,6 +108,12 @@ func (a *Admin) RunTraffic(ctx context.Context) {
 		return func() { writer.write(ctx, target, keys) }
 	}
 	a.generatePoisson(ctx, "writes", load.WriteRate, write)
+	drawChange := a.cluster.NewChangeSource()
+	a.generatePoisson(ctx, "changes", load.ChangeRate, func(random *rand.Rand) func() {
+		writer, target := a.drawOperator(random)
+		keys, change := drawKeys(random), drawChange(random)
+		return func() { writer.write(ctx, target, keys, change) }
+	})
 	a.generatePoisson(ctx, "reads", load.ReadRate, read(false))
 	a.generatePoisson(ctx, "linearizable reads", load.LinearizableReadRate, read(true))
 	for index, burst := range load.Bursts {
@@ -121,6 +127,9 @@ func (a *Admin) RunTraffic(ctx context.Context) {
 	for index := range source.Traffic.Revocations {
 		a.operations.Go(func() { a.revoke(ctx, index) })
 	}
+	for index := range source.Traffic.Grants {
+		a.operations.Go(func() { a.grant(ctx, index) })
+	}
 	// A leader election during the rest of set-up may have moved the leader.
 	if a.child.SleepUntil(ctx, -time.Second/2) {
 		if err := a.transferLeader(ctx, a.operators[0].clients[anyController]); err != nil {
@@ -130,6 +139,7 @@ func (a *Admin) RunTraffic(ctx context.Context) {
 	a.child.SleepUntil(ctx, source.Duration)
 	a.operations.Wait()
 	a.readFinalState(ctx)
+	a.recordFinalStates(ctx)
 }
 
 // startFunc draws an operation's parameters, and returns the operation.
@@ -171,6 +181,9 @@ func (a *Admin) HandleEpisode(context.Context, timeline.Episode) {}
 
 // Measure returns nothing, because no fault targets the administrators.
 func (a *Admin) Measure(context.Context) timeline.Scores { return nil }
+
+// AddTotals adds nothing, because every operation records itself.
+func (a *Admin) AddTotals(*process.Sample) {}
 
 // Finish does nothing, because every operation records itself.
 func (a *Admin) Finish() {}

@@ -91,10 +91,10 @@ func buildRegisters(keys []uint32, value uint64) (objects []*apiv1.Object) {
 	return objects
 }
 
-// write sets keys to a value that is unique in the run.
-func (o *operator) write(ctx context.Context, to target, keys []uint32) {
+// write sets keys to a value that is unique in the run, and puts changes in the same transaction.
+func (o *operator) write(ctx context.Context, to target, keys []uint32, changes ...*apiv1.Object) {
 	value := o.drawValue()
-	transaction := &apiv1.Transaction{Puts: buildRegisters(keys, value)}
+	transaction := &apiv1.Transaction{Puts: append(buildRegisters(keys, value), changes...)}
 	for attempt := 1; ; attempt++ {
 		record := o.apply(ctx, to, transaction, keys, value)
 		if record.Code != apierror.OutcomeUnknown || attempt == maxWriteAttempts || !process.Sleep(ctx, retryDelay) {

@@ -42,6 +42,7 @@ func (a *Analysis) checkAccess(result *Result) {
 	a.checkStaleDecisions(result.addEssentialRule("an isolated controller authorizes nothing after both limits"))
 	a.checkRevokedDials(result.addEssentialRule("revoked access opens nothing after its limit"))
 	a.checkRevokedStreams(result.addRule("revocation closes live circuits"))
+	a.checkGrants(result.addRule("a grant takes effect within 2 s, and not before it is written"))
 
 	forbidden := result.addRule("a forbidden dial never succeeds")
 	for _, connect := range a.Connects {

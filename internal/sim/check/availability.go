@@ -132,3 +132,27 @@ func (a *Analysis) isDisturbedAgain(restart history.RouterRestart) bool {
 		return overlaps && (stopsNodes(fault.Kind) || impairsLinks(fault.Kind)) && slices.Contains(fault.Routers, restart.Router)
 	})
 }
+
+// Excuse is a reason, from the ground truth, for which a connect was allowed to fail.
+type Excuse string
+
+// The excuses, in the order in which they are tried.
+const (
+	ExcuseNoPath       Excuse = "the faults left no path between the device and a running host"
+	ExcuseNoController Excuse = "the faults left the device's routers no controller"
+	ExcuseIsolation    Excuse = "no controller was sure to be reachable and within its isolation limit, so a refusal is allowed"
+	ExcuseNone         Excuse = "none"
+)
+
+// FindExcuse explains the failure of an allowed connect.
+func (a *Analysis) FindExcuse(connect history.Connect) Excuse {
+	switch {
+	case connect.Ineligible:
+		return ExcuseNoPath
+	case connect.NoController:
+		return ExcuseNoController
+	case a.Truth.getServing(connect.Start, connect.Start+min(connect.Latency, serviceHorizon)) == 0:
+		return ExcuseIsolation
+	}
+	return ExcuseNone
+}

@@ -47,6 +47,9 @@ type Rule struct {
 	EventCount     int      `json:"event_count"`
 	ViolationCount int      `json:"violation_count"`
 	Examples       []string `json:"examples,omitempty"`
+
+	// isUndecided means that the history ends too early to show that the rule held.
+	isUndecided bool
 }
 
 func (r *Rule) addViolation(format string, arguments ...any) {
@@ -71,6 +74,9 @@ func (r *Result) decideStatus() {
 	violationCount := 0
 	for _, rule := range r.Rules {
 		rule.Status = getStatus(rule.EventCount, rule.ViolationCount)
+		if rule.isUndecided && rule.Status == Pass {
+			rule.Status = NotRun
+		}
 		violationCount += rule.ViolationCount
 		if rule.Essential {
 			r.EventCount += rule.EventCount

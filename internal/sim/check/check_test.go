@@ -133,6 +133,16 @@ func TestRulingsExcuseEvents(t *testing.T) {
 			h.Revocations[0].End, h.Streams = 29*second, h.Streams[:2]
 			h.Connects = append(h.Connects, history.Connect{Identity: 8, Start: 140 * second, Access: history.AccessRevoked})
 		},
+		"a grant may take 2 s": addGrantedConnect(7*second, apierror.PermissionDenied),
+		"a circuit may be held for 60 s": func(h *history.History) {
+			h.Residues = []history.Residue{{ClosedAt: 301 * second, At: 360 * second, CircuitCount: 1}}
+		},
+		"an idle stream may have been lost before it was found": func(h *history.History) {
+			h.Faults = append(h.Faults, history.Fault{Kind: history.FaultPause, Start: 220 * second, End: 230 * second, Routers: []ids.Router{10}})
+			h.Streams = append(h.Streams, history.Stream{
+				ID: 4, End: 240*second + 500*millisecond, Uncertainty: 6 * second, Path: []ids.Router{10}, Kind: history.StreamIdle, Code: apierror.CircuitLost,
+			})
+		},
 		"a stream whose host died may end": func(h *history.History) { h.Streams[0].Code, h.Streams[0].Ineligible = apierror.CircuitLost, true },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -163,6 +173,13 @@ type violation struct {
 func failForcedLogin(fault history.Fault) func(*history.History) {
 	return func(h *history.History) {
 		h.Faults, h.Logins[3].Code = append(h.Faults, fault), apierror.Unavailable
+	}
+}
+
+func addGrantedConnect(start time.Duration, code apierror.Code) func(*history.History) {
+	return func(h *history.History) {
+		h.Grants = []history.Grant{{Start: 5 * second, End: 6 * second, Identity: 9}}
+		h.Connects = append(h.Connects, history.Connect{Start: start, Identity: 9, Access: history.AccessGranted, Code: code})
 	}
 }
 
@@ -208,6 +225,13 @@ var violations = []violation{
 	{"minority serves a linearizable read", "P2", "succeeds without quorum", func(h *history.History) { h.Reads[1].Linearizable = true }},
 	{"slow read refusal", "P2", "within 1 s", func(h *history.History) { h.Reads[2].End = 43 * second }},
 
+	{"final states differ", "P2", "same configuration", func(h *history.History) {
+		h.FinalStates = []history.FinalState{{Controller: 1, Index: 13, Digest: 1}, {Controller: 2, Index: 13, Digest: 2}}
+	}},
+	{"a member never catches up", "P2", "same configuration", func(h *history.History) {
+		h.FinalStates = []history.FinalState{{Start: 300 * second, End: 301 * second, Controller: 1, Code: apierror.StaleReplica}}
+	}},
+
 	{"most connects fail", "P3", "connects", func(h *history.History) {
 		for index := range 11 {
 			h.Connects[index].Code = apierror.Unavailable
@@ -234,12 +258,21 @@ var violations = []violation{
 		h.Connects = append(h.Connects, history.Connect{Identity: 8, Service: 1, Start: 14 * second, Access: history.AccessRevoked})
 	}},
 	{"revoked stream stays open", "P4", "closes live", func(h *history.History) { h.Streams[2].End = 14 * second }},
+	{"access precedes its grant", "P4", "a grant", addGrantedConnect(4*second, 0)},
+	{"a cache denies a granted dial", "P4", "a grant", addGrantedConnect(9*second, apierror.PermissionDenied)},
 	{"forbidden dial succeeds", "P4", "forbidden", func(h *history.History) { h.Connects[0].Access = history.AccessForbidden }},
 
 	{"two owners", "P5", "one owner", func(h *history.History) { h.OwnershipViolations = make([]history.OwnershipViolation, 1) }},
 	{"intact stream stalls", "P5", "keeps flowing", func(h *history.History) { h.Gaps[0].Stream = 1 }},
 	{"stream stalls before its path breaks", "P5", "keeps flowing", func(h *history.History) { h.Gaps[0].Start, h.Gaps[0].End = 30*second, 32*second }},
 	{"token expiry closes a stream", "P5", "keeps flowing", func(h *history.History) { h.Streams[0].End, h.Streams[0].Code = 150*second, apierror.Unauthenticated }},
+	{"transfer fails on an intact path", "P5", "keeps flowing", func(h *history.History) {
+		h.Transfers = []history.Transfer{{Start: 5 * second, End: 40 * second, Code: apierror.CircuitLost}}
+	}},
+	{"corrupt transfer", "P5", "no byte", func(h *history.History) { h.Transfers = []history.Transfer{{Corrupt: true}} }},
+	{"leaked circuit", "P5", "holds a circuit", func(h *history.History) {
+		h.Residues = []history.Residue{{ClosedAt: 301 * second, At: 362 * second, Holder: history.HeldByIngress, CircuitCount: 1}}
+	}},
 	{"corrupt stream", "P5", "no byte", func(h *history.History) { h.Streams[1].Corrupt = true }},
 	{"wrong reply", "P5", "no byte", func(h *history.History) { h.Connects[0].WrongReply = true }},
 

@@ -69,6 +69,15 @@ func (a *Analysis) checkCircuits(result *Result) {
 	})
 	flowing := result.addEssentialRule("an intact stream keeps flowing through controller faults")
 	integrity := result.addRule("no byte is lost, repeated, reordered or changed")
+	a.checkLeaks(result.addRule("no node holds a circuit 60 s after its close and the last fault"))
+	for _, transfer := range a.Transfers {
+		if integrity.EventCount++; transfer.Corrupt {
+			integrity.addViolation("a transfer is corrupt at %s", transfer.End)
+		}
+		if transfer.Code != 0 && !transfer.Ineligible && a.mustServe(transfer.Start) && a.isPathIntact(-history.Forever, transfer.Start, transfer.End) {
+			flowing.addViolation("a transfer of identity %d from %s ended with %s at %s", transfer.Identity, transfer.Start, describeCode(transfer.Code), transfer.End)
+		}
+	}
 	for _, connect := range a.Connects {
 		if connect.Code == 0 {
 			integrity.EventCount++
@@ -99,9 +108,9 @@ func (a *Analysis) checkCircuits(result *Result) {
 	}
 }
 
-// findLastProgress returns the start of the gap in which stream ended, or else its end.
+// findLastProgress returns the start of the gap in which stream ended, or else the last time at which it was known to be intact.
 func (a *Analysis) findLastProgress(stream history.Stream) time.Duration {
-	last := stream.End
+	last := stream.End - stream.Uncertainty
 	for _, gap := range a.gaps[stream.ID] {
 		if gap.End+history.GapThreshold >= stream.End {
 			last = min(last, gap.Start)
@@ -147,14 +156,14 @@ func (a *Analysis) checkRepairs(rule *Rule) {
 	}
 }
 
-// MeasureRepairGaps returns the longest gap of each stream that fault
+// MeasureRepairGaps returns the longest gap of each echo stream that fault
 // interrupted. A stream that crossed one of its routers and recorded no gap
 // counts as history.GapThreshold, and a lost stream as history.Forever.
 func (a *Analysis) MeasureRepairGaps(fault history.Fault) []time.Duration {
 	var result []time.Duration
 	from, to := fault.Start-a.run.Skew, fault.Start+a.run.Skew+intactGapLimit
 	for _, stream := range a.Streams {
-		if !a.IsProtected(stream) || stream.Start > from || stream.End < from {
+		if stream.Kind != history.StreamEcho || !a.IsProtected(stream) || stream.Start > from || stream.End < from {
 			continue
 		}
 		var longest time.Duration

@@ -1,86 +1,92 @@
 package check
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
-// searchTimeout bounds one Porcupine search.
-const searchTimeout = 20 * time.Second
-
+// registerOperation is a read or a write of one key, which took effect in [start, end].
 type registerOperation struct {
-	write bool
-	value uint64
-	// unread marks a write whose value no read showed.
-	unread bool
+	isWrite    bool
+	value      uint64
+	start, end time.Duration
 }
 
-var registerModel = porcupine.Model{
-	Init: func() any { return uint64(0) },
-	Step: func(state, input, _ any) (bool, any) {
-		operation := input.(registerOperation)
-		return operation.write || operation.value == state, operation.value
-	},
+// zone sums up the write of one value and the reads that showed it.
+type zone struct {
+	value               uint64
+	firstEnd, lastStart time.Duration
+	// writeStart is history.Forever if nothing wrote the value.
+	writeStart time.Duration
 }
 
-// checkLinearizability searches each key's writes and linearizable reads for a
-// legal order. Atomicity across keys is a rule of its own.
+// checkLinearizability judges each key's writes and linearizable reads.
+// Atomicity across keys is a rule of its own.
 func (a *Analysis) checkLinearizability(rule *Rule) {
 	byKey := a.collectOperations()
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		rule.EventCount += len(byKey[key])
-		operations := dropImpliedReads(byKey[key])
-		verdict := porcupine.CheckOperationsTimeout(registerModel, operations, searchTimeout)
-		if verdict == porcupine.Unknown {
-			// Concurrent unread writes make the search exponential. The rule
-			// that compares indexes still detects the loss of one.
-			operations = slices.DeleteFunc(operations, func(operation porcupine.Operation) bool {
-				return operation.Input.(registerOperation).unread
-			})
-			verdict = porcupine.CheckOperationsTimeout(registerModel, operations, searchTimeout)
-		}
-		if verdict != porcupine.Ok {
-			rule.addViolation("Porcupine's verdict on the %d operations of key %d is %s", len(operations), key, verdict)
+		if err := checkRegister(byKey[key]); err != nil {
+			rule.addViolation("key %d: %v", key, err)
 		}
 	}
 }
 
-// dropImpliedReads keeps, of the reads of each value, the first to end and the
-// last to start. Values are unique, so a legal order holds each for one
-// interval, and an interval that meets those two reads meets the others.
-func dropImpliedReads(operations []porcupine.Operation) []porcupine.Operation {
-	firstEnd, lastStart := map[uint64]int{}, map[uint64]int{}
-	for index, operation := range operations {
-		if input := operation.Input.(registerOperation); !input.write {
-			if other, found := firstEnd[input.value]; !found || operation.Return < operations[other].Return {
-				firstEnd[input.value] = index
-			}
-			if other, found := lastStart[input.value]; !found || operation.Call > operations[other].Call {
-				lastStart[input.value] = index
-			}
+// checkRegister returns nil if operations have a legal order. Values are unique
+// and the first is 0, so it needs no search, and takes O(n log n): an order exists
+// unless a read precedes its write, or each of two values has an operation that
+// precedes one of the other's (Gibbons and Korach, "Testing Shared Memories").
+func checkRegister(operations []registerOperation) error {
+	byValue := map[uint64]zone{0: {firstEnd: -history.Forever, lastStart: -history.Forever, writeStart: -history.Forever}}
+	for _, operation := range operations {
+		current, exists := byValue[operation.value]
+		if !exists {
+			current = zone{value: operation.value, firstEnd: history.Forever, lastStart: -history.Forever, writeStart: history.Forever}
+		}
+		current.firstEnd = min(current.firstEnd, operation.end)
+		current.lastStart = max(current.lastStart, operation.start)
+		if operation.isWrite {
+			current.writeStart = operation.start
+		}
+		byValue[operation.value] = current
+	}
+	zones := slices.SortedFunc(maps.Values(byValue), func(a, b zone) int {
+		return cmp.Or(cmp.Compare(a.firstEnd, b.firstEnd), cmp.Compare(a.value, b.value))
+	})
+	// latest[i] is the zone of zones[:i+1] with the greatest lastStart.
+	latest := slices.Clone(zones)
+	for index, current := range zones {
+		if current.firstEnd < current.writeStart {
+			return fmt.Errorf("value %d was read at %s, before any write of it", current.value, current.firstEnd)
+		}
+		precedingCount := sort.Search(index, func(other int) bool { return zones[other].firstEnd >= current.lastStart })
+		if precedingCount > 0 && current.firstEnd < latest[precedingCount-1].lastStart {
+			other := latest[precedingCount-1]
+			return fmt.Errorf("value %d was current by %s and again at %s, and value %d by %s and at %s",
+				other.value, other.firstEnd, other.lastStart, current.value, current.firstEnd, current.lastStart)
+		}
+		if index > 0 && latest[index-1].lastStart > current.lastStart {
+			latest[index] = latest[index-1]
 		}
 	}
-	var kept []porcupine.Operation
-	for index, operation := range operations {
-		if input := operation.Input.(registerOperation); input.write || firstEnd[input.value] == index || lastStart[input.value] == index {
-			kept = append(kept, operation)
-		}
-	}
-	return kept
+	return nil
 }
 
 // collectOperations leaves out writes that may never have applied and that no
 // read showed, and writes that a recovery may have discarded, with their
 // reads. Values are unique, so neither omission makes a legal history illegal.
-func (a *Analysis) collectOperations() map[uint32][]porcupine.Operation {
-	byKey := map[uint32][]porcupine.Operation{}
+func (a *Analysis) collectOperations() map[uint32][]registerOperation {
+	byKey := map[uint32][]registerOperation{}
 	add := func(key uint32, operation registerOperation, start, end time.Duration) {
-		byKey[key] = append(byKey[key], porcupine.Operation{Input: operation, Call: int64(start - a.run.Skew), Return: int64(end)})
+		operation.start = start - a.run.Skew
+		operation.end = end
+		byKey[key] = append(byKey[key], operation)
 	}
 	for _, read := range a.Reads {
 		if !read.Linearizable || read.Code != 0 {
@@ -100,7 +106,7 @@ func (a *Analysis) collectOperations() map[uint32][]porcupine.Operation {
 		}
 		for _, key := range merged.keys {
 			if byKey[key] != nil {
-				add(key, registerOperation{write: true, value: merged.value, unread: merged.firstRead == history.Forever}, merged.start, end)
+				add(key, registerOperation{isWrite: true, value: merged.value}, merged.start, end)
 			}
 		}
 	}

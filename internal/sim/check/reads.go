@@ -43,6 +43,7 @@ func (a *Analysis) checkReads(result *Result) {
 	a.checkAdminIndexes(result.addEssentialRule("an administrator's index never goes backward"),
 		result.addRule("a controller's served index never goes backward"))
 	a.checkLookups(result.addEssentialRule("a device's view is right and its index never goes backward"))
+	a.checkFinalStates(result.addRule("the controllers end with the same configuration"))
 
 	needsQuorum := result.addRule("no linearizable read succeeds without quorum")
 	answered := result.addRule("without quorum a linearizable read is answered within 1 s")

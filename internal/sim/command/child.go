@@ -47,10 +47,10 @@ func createRole(child *process.Child) (process.Role, error) {
 	case plan.RoleAdmin:
 		return admin.New(child, cluster)
 	case scenario.Access:
-		return node.NewRouters(child, cluster, traffic.NewDevices(child, cluster)), nil
+		return node.NewRouters(child, cluster, traffic.NewHosts(child, cluster), traffic.NewDevices(child, cluster)), nil
 	case scenario.Hosting:
 		return node.NewRouters(child, cluster, traffic.NewHosts(child, cluster)), nil
 	default:
-		return node.NewRouters(child, cluster, nil), nil
+		return node.NewRouters(child, cluster), nil
 	}
 }

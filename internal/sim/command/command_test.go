@@ -51,8 +51,11 @@ func verifySmallFire(t *testing.T, directory string, exitCode int) {
 		"a forbidden dial is denied":        slices.ContainsFunc(recorded.Connects, func(c history.Connect) bool { return c.Code == apierror.PermissionDenied }),
 		"a write is refused without quorum": slices.ContainsFunc(recorded.Writes, func(w history.Write) bool { return isDuringFire(w.Start) && w.Code == apierror.NoQuorum }),
 		"the restarted router replies":      len(recorded.RouterRestarts) == 1 && recorded.RouterRestarts[0].Replied,
-		"every fault is recorded once":      len(recorded.Faults) == 3,
-		"every probe ends intact": len(recorded.Streams) == 10 &&
+		"every transfer ends intact": len(recorded.Transfers) >= 2 &&
+			!slices.ContainsFunc(recorded.Transfers, func(transfer history.Transfer) bool { return transfer.Code != 0 }),
+		"every final state is read":    len(recorded.FinalStates) == 3,
+		"every fault is recorded once": len(recorded.Faults) == 3,
+		"every probe ends intact": len(recorded.Streams) == 14 &&
 			!slices.ContainsFunc(recorded.Streams, func(s history.Stream) bool { return s.Code != 0 || s.MessageCount == 0 }),
 	} {
 		if !holds {

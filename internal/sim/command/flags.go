@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,11 @@ func addOutputFlags(command *cobra.Command, spec *process.Spec) {
 	flags.BoolVar(&spec.Profile, "profile", false, "write a CPU and a heap profile of every process")
 	flags.BoolVar(&spec.Verbose, "verbose", false, "log at debug level, with no rate limit")
 	_ = command.MarkFlagRequired("output")
+}
+
+func addLeakFlag(command *cobra.Command, spec *process.Spec, defaultTimeout time.Duration) {
+	command.Flags().DurationVar(&spec.LeakTimeout, "leak-timeout", defaultTimeout,
+		"after the run, close every stream and wait this long for the nodes to release their circuits; 0 skips this")
 }
 
 // loadDeployment completes spec with the scenario at path, and validates all of it.

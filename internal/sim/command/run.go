@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/sim/check"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 )
@@ -42,6 +43,7 @@ func newRunCommand() *cobra.Command {
 	}
 	addPlanFlags(command, &spec)
 	addOutputFlags(command, &spec)
+	addLeakFlag(command, &spec, check.LeakLimit)
 	command.Flags().DurationVar(&setUpTimeout, "setup-timeout", 10*time.Minute, "give up if set-up takes longer than this")
 	return command
 }

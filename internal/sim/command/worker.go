@@ -48,6 +48,7 @@ func newWorkerCommand() *cobra.Command {
 	addPlanFlags(command, &spec)
 	addPlacementFlags(command, &spec)
 	addOutputFlags(command, &spec)
+	addLeakFlag(command, &spec, 0)
 	flags := command.Flags()
 	flags.StringVar(&shardText, "shard", "", "run shard `I/N`, where I counts from 0 (required)")
 	flags.StringVar(&start, "start-at", "", "start the scenario at `TIME`, in RFC 3339 or Unix seconds (required)")

@@ -32,9 +32,12 @@ var (
 type conn struct {
 	network *Network
 	socket  *net.TCPConn
+	raw     syscall.RawConn
 	created time.Duration
 	// peer is a NodeID, or unknownPeer until the preamble has been read.
 	peer atomic.Int64
+	// line is nil unless this end is behind a Line that the connection crosses.
+	line atomic.Pointer[Line]
 	// lastWrite tells whether a restarted peer has had a packet to answer with RST.
 	lastWrite                   atomic.Int64
 	readDeadline, writeDeadline atomic.Int64
@@ -49,6 +52,7 @@ type conn struct {
 
 	writeMutex sync.Mutex
 	writeView  view
+	writeTurn  turn
 	// unsent is the rest of a frame whose write timed out.
 	unsent []byte
 }
@@ -65,8 +69,13 @@ type view struct {
 
 func newConn(network *Network, socket *net.TCPConn, peer int64) *conn {
 	result := &conn{network: network, socket: socket, created: network.fabric.now()}
+	// The only error is that of a nil socket.
+	result.raw, _ = socket.SyscallConn()
 	result.reader = reader{random: network.newRandom(), clockOffset: history.Forever}
-	result.peer.Store(peer)
+	result.peer.Store(unknownPeer)
+	if peer != unknownPeer {
+		result.setPeer(NodeID(peer))
+	}
 	result.lastWrite.Store(int64(result.created))
 	result.readDeadline.Store(int64(history.Forever))
 	result.writeDeadline.Store(int64(history.Forever))
@@ -148,6 +157,25 @@ func (c *conn) wakeSleepers() {
 func (c *conn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	c.network.fabric.writeCount.Add(1)
+	line := c.line.Load()
+	if line == nil {
+		return c.writeToPath(data)
+	}
+	writtenBytes := 0
+	for writtenBytes < len(data) {
+		byteCount, err := c.waitForTurn(line, line.upstream, &c.writeTurn, len(data)-writtenBytes, &c.writeDeadline)
+		if err == nil {
+			byteCount, err = c.writeToPath(data[writtenBytes:][:byteCount])
+		}
+		if writtenBytes += byteCount; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+func (c *conn) writeToPath(data []byte) (int, error) {
 	now := c.network.fabric.now()
 	for c.refreshView(&c.writeView, now); c.writeView.paused; c.refreshView(&c.writeView, now) {
 		if err := c.sleepUntil(c.writeView.phase.until, &c.writeDeadline); err != nil {
@@ -187,8 +215,7 @@ func (c *conn) Write(data []byte) (int, error) {
 func (c *conn) writeFrame(data []byte, now time.Duration) (int, error) {
 	buffer := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buffer)
-	frame := binary.BigEndian.AppendUint32(append((*buffer)[:0], c.unsent...), uint32(len(data)))
-	frame = append(binary.BigEndian.AppendUint64(frame, uint64(now)), data...)
+	frame := appendFrame(append((*buffer)[:0], c.unsent...), data, now)
 	*buffer = frame
 	count, err := c.socket.Write(frame)
 	if count <= len(c.unsent) {
@@ -199,6 +226,52 @@ func (c *conn) writeFrame(data []byte, now time.Duration) (int, error) {
 	return len(data), err
 }
 
+func appendFrame(buffer, data []byte, now time.Duration) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(data)))
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(now)), data...)
+}
+
+// TryWrite takes all of data or none, and never blocks. It takes none whenever
+// a fault, a line or an error is involved, and leaves those to Write.
+func (c *conn) TryWrite(data []byte) (int, error) {
+	if len(data) == 0 || c.line.Load() != nil || !c.writeMutex.TryLock() {
+		return 0, nil
+	}
+	now := c.network.fabric.now()
+	c.refreshView(&c.writeView, now)
+	if c.writeView.paused || c.writeView.silence != nil || len(c.unsent) > 0 {
+		c.writeMutex.Unlock()
+		return 0, nil
+	}
+	buffer := frameBuffers.Get().(*[]byte)
+	*buffer = appendFrame((*buffer)[:0], data, now)
+	count := 0
+	_ = c.raw.Write(func(descriptor uintptr) bool {
+		count, _ = syscall.Write(int(descriptor), *buffer)
+		return true
+	})
+	finish := func() {
+		frameBuffers.Put(buffer)
+		c.writeMutex.Unlock()
+	}
+	if count <= 0 {
+		finish()
+		return 0, nil
+	}
+	c.network.fabric.writeCount.Add(1)
+	c.lastWrite.Store(int64(now))
+	if count == len(*buffer) {
+		finish()
+		return len(data), nil
+	}
+	go func() {
+		defer finish()
+		restCount, _ := c.socket.Write((*buffer)[count:])
+		c.unsent = append([]byte(nil), (*buffer)[count+restCount:]...)
+	}()
+	return len(data), nil
+}
+
 func (c *conn) Close() error {
 	if c.closed.Swap(true) {
 		return net.ErrClosed
@@ -207,7 +280,7 @@ func (c *conn) Close() error {
 	c.wakeSleepers()
 	// The deadline ends pending calls even if the socket stays open.
 	_ = c.socket.SetDeadline(expiredDeadline)
-	return c.network.fabric.closeSocket(c.network.id, c.socket)
+	return c.network.closeSocket(c.socket)
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }

@@ -1,5 +1,5 @@
 // Package faultnet gives each simulated node a wire.Network over real sockets,
-// with delay, loss, cuts and silent death.
+// with delay, loss, bandwidth limits, cuts and silent death.
 //
 // A writer stamps each write with its clock and sends it at once. The reader
 // applies the path's conditions, in the goroutine that calls Read, so a
@@ -105,6 +105,8 @@ type Options struct {
 	Seed uint64
 	// RoundTrip returns the fault-free round trip between two nodes. nil means none.
 	RoundTrip func(from, to NodeID) time.Duration
+	// FindLine returns the Line of local's site if peer is outside that site, or nil. nil means no lines.
+	FindLine func(local, peer NodeID) *Line
 	// Jitter is a uniform addition to each nonzero one-way delay, as a fraction of it.
 	Jitter float64
 	// Resolve returns the node that listens on address. A dial to any other address fails.
@@ -115,6 +117,8 @@ type Options struct {
 type Fabric struct {
 	options Options
 	current atomic.Pointer[phase]
+	// seedCount numbers the random generators, and writeCount counts the calls of Write.
+	seedCount, writeCount atomic.Uint64
 
 	// mutex is a leaf in the lock order.
 	mutex  sync.Mutex
@@ -157,6 +161,9 @@ func (f *Fabric) Add(faults ...Fault) {
 // Close closes the sockets that silent nodes left behind.
 func (f *Fabric) Close() { f.releaseSockets(history.Forever) }
 
+// CountWrites returns the number of writes on all connections so far.
+func (f *Fabric) CountWrites() uint64 { return f.writeCount.Load() }
+
 func (f *Fabric) now() time.Duration { return time.Since(f.options.Start) }
 
 func (f *Fabric) getPhase(now time.Duration) *phase {
@@ -194,19 +201,22 @@ func (p *phase) findSilence(node NodeID, from, to time.Duration) *Fault {
 	return first
 }
 
-// closeSocket closes socket now, or when the current Silence of node ends.
-func (f *Fabric) closeSocket(node NodeID, socket io.Closer) error {
-	now := f.now()
-	silence := f.getPhase(now).findSilence(node, now, now)
-	if silence == nil {
+// closeSocket closes socket now, or when its node is no longer silent.
+func (n *Network) closeSocket(socket io.Closer) error {
+	f := n.fabric
+	now, until := f.now(), time.Duration(n.silentUntil.Load())
+	if silence := f.getPhase(now).findSilence(n.id, now, now); silence != nil {
+		until = max(until, silence.End)
+	}
+	if until <= now {
 		return socket.Close()
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !slices.ContainsFunc(f.held, func(held heldSocket) bool { return held.until == silence.End }) {
-		time.AfterFunc(silence.End-now, func() { f.releaseSockets(silence.End) })
+	if !slices.ContainsFunc(f.held, func(held heldSocket) bool { return held.until == until }) {
+		time.AfterFunc(until-now, func() { f.releaseSockets(until) })
 	}
-	f.held = append(f.held, heldSocket{socket, silence.End})
+	f.held = append(f.held, heldSocket{socket, until})
 	return nil
 }
 

@@ -268,3 +268,54 @@ func BenchmarkWriteAndRead(b *testing.B) {
 	b.Run("faultnet", run(p.client, p.server))
 	b.Run("tcp", run(p.client.(*conn).socket, p.server.(*conn).socket))
 }
+
+func TestLineLimitsBothDirections(t *testing.T) {
+	const byteCount, bitsPerSecond = 100_000, 4e6
+	p := newPair(t, 0, 0)
+	line := NewLine(bitsPerSecond)
+	p.clientFabric.options.FindLine = func(local, _ NodeID) *Line {
+		if local == clientID {
+			return line
+		}
+		return nil
+	}
+	p.connect()
+	for _, ends := range [][2]net.Conn{{p.client, p.server}, {p.server, p.client}} {
+		start := time.Now()
+		go func() { _, _ = ends[0].Write(make([]byte, byteCount)) }()
+		_, err := io.ReadFull(ends[1], make([]byte, byteCount))
+		p.require(err)
+		if elapsed, expected := time.Since(start), 190*time.Millisecond; elapsed < expected {
+			t.Errorf("%d bytes took %s, expected at least %s", byteCount, elapsed, expected)
+		}
+	}
+}
+
+func TestPowerOffIsSilentUntilItEnds(t *testing.T) {
+	p := newPair(t, 0, 0)
+	p.send(p.client)
+	p.expectRead(p.server, nil)
+	start := time.Now()
+	p.clientNetwork.PowerOff(300 * time.Millisecond)
+	p.expectRead(p.server, syscall.ECONNRESET)
+	if elapsed := time.Since(start); elapsed < 300*time.Millisecond {
+		t.Errorf("the peer saw a reset after %s, expected 300ms of silence", elapsed)
+	}
+}
+
+func TestTryWriteDeliversWhatItTakes(t *testing.T) {
+	p := newPair(t, 0, 0)
+	chunk, takenBytes := make([]byte, 1<<20), 0
+	for count := len(chunk); count > 0; takenBytes += count {
+		var err error
+		count, err = p.client.(*conn).TryWrite(chunk)
+		p.require(err)
+	}
+	if takenBytes == 0 {
+		t.Fatal("TryWrite took nothing from an idle connection")
+	}
+	p.require(p.server.SetReadDeadline(time.Now().Add(20 * time.Second)))
+	_, err := io.ReadFull(p.server, make([]byte, takenBytes))
+	p.require(err)
+	p.expectRead(p.server, os.ErrDeadlineExceeded)
+}

@@ -10,14 +10,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 )
 
 // Network is the wire.Network of one start of one node.
 type Network struct {
-	fabric    *Fabric
-	id        NodeID
-	seedCount atomic.Uint64
+	fabric *Fabric
+	id     NodeID
+	// silentUntil is the end of a PowerOff, as an offset.
+	silentUntil atomic.Int64
+	// OnDial, if set before the first Dial, is called at the start of each.
+	OnDial func()
 
 	// mutex precedes Fabric.mutex.
 	mutex  sync.Mutex
@@ -28,7 +32,18 @@ type Network struct {
 }
 
 // NewNetwork returns a Network for node. A restarted node needs a new one.
-func (f *Fabric) NewNetwork(node NodeID) *Network { return &Network{fabric: f, id: node} }
+func (f *Fabric) NewNetwork(node NodeID) *Network {
+	network := &Network{fabric: f, id: node}
+	network.silentUntil.Store(int64(-history.Forever))
+	return network
+}
+
+// PowerOff is Kill, of which peers notice nothing for duration. Unlike a
+// Silence it spares the other Networks of the same node.
+func (n *Network) PowerOff(duration time.Duration) {
+	n.silentUntil.Store(int64(n.fabric.now() + duration))
+	n.Kill()
+}
 
 // Kill resets the node's connections, closes its listeners and fails its later
 // calls. During a Silence of the node, its peers notice nothing.
@@ -51,7 +66,7 @@ func (n *Network) Kill() {
 }
 
 func (n *Network) newRandom() rand.PCG {
-	return *rand.NewPCG(n.fabric.options.Seed, uint64(n.id)<<32|n.seedCount.Add(1))
+	return *rand.NewPCG(n.fabric.options.Seed, uint64(n.id)<<32|n.fabric.seedCount.Add(1))
 }
 
 // Dial takes one round trip, and repeats its SYN while either direction is blocked.
@@ -60,6 +75,9 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	peer, ok := fabric.options.Resolve(address)
 	if !ok {
 		return nil, fmt.Errorf("dial %s: no simulated node has this address", address)
+	}
+	if n.OnDial != nil {
+		n.OnDial()
 	}
 	random := n.newRandom()
 	for {
@@ -111,7 +129,7 @@ func (n *Network) adoptSocket(socket *net.TCPConn, peer int64) (net.Conn, error)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.killed {
-		_ = n.fabric.closeSocket(n.id, socket)
+		_ = n.closeSocket(socket)
 		return nil, net.ErrClosed
 	}
 	if result.next = n.conns; result.next != nil {
@@ -178,7 +196,7 @@ func (l *listener) Close() error {
 	}
 	// The deadline ends a pending Accept even if the socket stays open.
 	_ = l.socket.SetDeadline(expiredDeadline)
-	return l.network.fabric.closeSocket(l.network.id, l.socket)
+	return l.network.closeSocket(l.socket)
 }
 
 func sleepContext(ctx context.Context, duration time.Duration) error {

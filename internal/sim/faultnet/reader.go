@@ -1,11 +1,14 @@
 package faultnet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,12 +18,17 @@ import (
 // driftDivisor lets the clock offset estimate follow a drift of 200 ppm.
 const driftDivisor = 5000
 
+type readBuffer [32 << 10]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+
 var errPreamble = errors.New("peer did not send the faultnet preamble")
 
 // reader is the receiving half of a conn, guarded by its readMutex.
 type reader struct {
 	view   view
 	random rand.PCG
+	turn   turn
 	// buffered came from the socket and has not been parsed or delivered.
 	buffered []byte
 	// socketError follows buffered, and is delayed like data.
@@ -41,12 +49,16 @@ func (c *conn) Read(buffer []byte) (int, error) {
 	if err := c.checkUsable(c.network.fabric.now(), &c.readDeadline); err != nil || len(buffer) == 0 {
 		return 0, err
 	}
-	// input may alias buffer, and then always lies beyond the delivered bytes.
-	input, aliased := r.buffered, false
+	// input aliases borrowed, if that is not nil.
+	input := r.buffered
+	var borrowed *readBuffer
 	defer func() {
 		r.buffered = input
-		if aliased || len(input) == 0 {
+		if borrowed != nil || len(input) == 0 {
 			r.buffered = append([]byte(nil), input...)
+		}
+		if borrowed != nil {
+			readBuffers.Put(borrowed)
 		}
 	}()
 	for {
@@ -55,7 +67,14 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			if err := c.waitForArrival(); err != nil {
 				return 0, err
 			}
-			count := copy(buffer, input[:min(len(input), r.remaining)])
+			count := min(len(buffer), len(input), r.remaining)
+			if line := c.line.Load(); line != nil {
+				var err error
+				if count, err = c.waitForTurn(line, line.downstream, &r.turn, count, &c.readDeadline); err != nil {
+					return 0, err
+				}
+			}
+			copy(buffer, input[:count])
 			input, r.remaining = input[count:], r.remaining-count
 			return count, nil
 		case r.remaining == 0 && len(input) >= headerSize:
@@ -72,35 +91,54 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			}
 			return 0, r.socketError
 		default:
-			target := buffer
-			if len(target) <= headerSize {
-				target = make([]byte, 2*headerSize)
+			// What is left is at most part of a header.
+			input = append([]byte(nil), input...)
+			if borrowed != nil {
+				readBuffers.Put(borrowed)
 			}
-			partial := copy(target, input)
-			count, err := c.readSocket(target[partial:])
-			input, aliased = target[:partial+count], true
-			if err != nil {
+			var count int
+			var err error
+			if borrowed, count, err = c.readSocket(len(input)); err != nil {
 				return 0, err
+			}
+			if borrowed != nil {
+				copy(borrowed[:], input)
+				input = borrowed[:len(input)+count]
 			}
 		}
 	}
 }
 
-// readSocket returns the errors that are local, and stores those that came from the peer.
-func (c *conn) readSocket(buffer []byte) (int, error) {
-	count, err := c.socket.Read(buffer)
+// readSocket reads all that the socket holds into a pooled buffer, from offset
+// on. It holds no buffer while it waits, because most connections are idle. It
+// returns the errors that are local, and stores those that came from the peer.
+func (c *conn) readSocket(offset int) (buffer *readBuffer, count int, err error) {
+	var readErr error
+	err = c.raw.Read(func(descriptor uintptr) bool {
+		buffer = readBuffers.Get().(*readBuffer)
+		for readErr = syscall.EINTR; errors.Is(readErr, syscall.EINTR); {
+			count, readErr = syscall.Read(int(descriptor), buffer[offset:])
+		}
+		if count <= 0 {
+			readBuffers.Put(buffer)
+			buffer = nil
+			readErr = cmp.Or(readErr, io.EOF)
+		}
+		return !errors.Is(readErr, syscall.EAGAIN)
+	})
+	err = cmp.Or(err, readErr)
 	switch r := &c.reader; {
 	case err == nil:
 	case c.closed.Load():
-		return count, net.ErrClosed
+		return nil, 0, net.ErrClosed
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return count, err
+		return nil, 0, err
 	default:
 		now := c.network.fabric.now()
 		c.refreshView(&r.view, now)
 		r.socketError, r.due = err, max(r.due, now+r.view.inbound.delay)
 	}
-	return count, nil
+	return buffer, count, nil
 }
 
 func (c *conn) parseHeader(header []byte) error {
@@ -108,7 +146,7 @@ func (c *conn) parseHeader(header []byte) error {
 		if string(header[:len(preambleMagic)]) != preambleMagic {
 			return errPreamble
 		}
-		c.peer.Store(int64(binary.BigEndian.Uint32(header[len(preambleMagic):])))
+		c.setPeer(NodeID(binary.BigEndian.Uint32(header[len(preambleMagic):])))
 		return nil
 	}
 	r, now := &c.reader, c.network.fabric.now()

@@ -21,6 +21,8 @@ type column struct {
 	// children are the fields of a struct, or the one element column of a slice.
 	children []*column
 	corrupt  bool
+	// isAbsent means that the file has no such column, and every value is zero.
+	isAbsent bool
 }
 
 func newColumn(valueType reflect.Type, tag string) *column {
@@ -110,6 +112,7 @@ func (c *column) encode(value reflect.Value) {
 // least one byte, so blockSize bounds every length.
 func (c *column) decode(value reflect.Value, blockSize int) {
 	switch kind := value.Kind(); {
+	case c.isAbsent:
 	case value.CanInt():
 		value.SetInt(c.readInteger())
 	case value.CanUint():

@@ -52,8 +52,9 @@ func (h *History) loadFile(path string, decoder *zstd.Decoder) error {
 	if err != nil {
 		return err
 	}
+	content, isFirstVersion := bytes.CutPrefix(content, []byte(firstFileHeader))
 	content, ok := bytes.CutPrefix(content, []byte(fileHeader))
-	if !ok {
+	if !ok && !isFirstVersion {
 		return fmt.Errorf("file does not start with %q", fileHeader)
 	}
 	h.FileCount++
@@ -70,19 +71,23 @@ func (h *History) loadFile(path string, decoder *zstd.Decoder) error {
 		if len(name) == 0 {
 			return nil
 		}
-		if err := h.loadBlock(string(name), columns, decoder); err != nil {
+		if err := h.loadBlock(string(name), columns, isFirstVersion, decoder); err != nil {
 			return fmt.Errorf("block of %q: %w", name, err)
 		}
 	}
 }
 
-func (h *History) loadBlock(name string, content []byte, decoder *zstd.Decoder) error {
+func (h *History) loadBlock(name string, content []byte, mayLackColumns bool, decoder *zstd.Decoder) error {
 	for field, table := range reflect.ValueOf(h).Elem().Fields() {
 		if field.Type.Kind() != reflect.Slice || field.Type.Elem().Name() != name {
 			continue
 		}
 		root, blockSize := newColumn(field.Type, ""), 0
-		for _, column := range root.flatten() {
+		for index, column := range root.flatten() {
+			if mayLackColumns && index > 0 && len(content) == 0 {
+				column.isAbsent = true
+				continue
+			}
 			compressed, rest, ok := cutPrefixed(content)
 			if !ok {
 				return errCorrupt

@@ -4,6 +4,7 @@
 // Every time is an offset from the start of the run, which all processes
 // share. A Code of 0 means success. Fields tagged coarse are stored at
 // Resolution, and fields tagged delta as the difference from the previous record.
+// A new field goes last in its record, where older files read as zero.
 package history
 
 import (
@@ -24,7 +25,8 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 // Record is the set of types that a Recorder accepts.
 type Record interface {
 	Run | Region | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
-		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident
+		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident |
+		Grant | Transfer | Count | FinalState | Residue
 }
 
 // History is the union of the records of all processes, in no particular order.
@@ -45,6 +47,11 @@ type History struct {
 	OwnershipViolations []OwnershipViolation
 	ProcessSamples      []ProcessSample
 	Incidents           []Incident
+	Grants              []Grant
+	Transfers           []Transfer
+	Counts              []Count
+	FinalStates         []FinalState
+	Residues            []Residue
 
 	// FileCount counts the files that were loaded.
 	FileCount int
@@ -67,6 +74,16 @@ type Run struct {
 	RequiredChecks []string
 	Windows        []Window
 	Controllers    []Controller
+	// RemovesEndpoints means that the scenario is meant to make connects ineligible.
+	RemovesEndpoints bool
+	IsTicketCacheOff bool
+	LatencyGoals     []LatencyGoal
+}
+
+// LatencyGoal bounds the p99.9 time to the first byte in a window. 0 means no goal.
+type LatencyGoal struct {
+	Window     string
+	Warm, Cold time.Duration
 }
 
 // Window is a named measurement interval.
@@ -107,6 +124,8 @@ const (
 	FaultClockStep      FaultKind = "clock_step"
 	FaultReauthenticate FaultKind = "reauthenticate"
 	FaultRoam           FaultKind = "roam"
+	// FaultDevicePowerOff breaks no path but those of the devices themselves, whose records are ineligible.
+	FaultDevicePowerOff FaultKind = "power_off_devices"
 	// FaultRecover is a forced recovery, from the command to its return.
 	// Controllers lists the survivors.
 	FaultRecover FaultKind = "recover"
@@ -139,6 +158,8 @@ const (
 	AccessForbidden
 	// AccessRevoked means that a Revocation covers the dial, now or later in the run.
 	AccessRevoked
+	// AccessGranted means that no policy allows the dial before a Grant.
+	AccessGranted
 )
 
 // Connect is one attempt to get a first reply byte, retries included.
@@ -158,6 +179,12 @@ type Connect struct {
 	Ineligible bool
 	// WrongReply means that reply bytes arrived and failed verification.
 	WrongReply bool
+	// RepeatCount counts the simulator's own repeats after OUTCOME_UNKNOWN.
+	RepeatCount uint32
+	// ConnectionAttempts counts the TCP connections that the device started meanwhile.
+	ConnectionAttempts uint32
+	// NoController means that none of the device's routers could reach a running controller at Start.
+	NoController bool
 }
 
 // Login is one login, retries included.
@@ -245,8 +272,46 @@ type Stream struct {
 	Corrupt bool
 	// Code is 0 if the client chose to end the stream.
 	Code apierror.Code
-	// Ineligible means that the ground truth killed its host or left it no path.
+	// Ineligible means that the ground truth killed one of its ends or left it no path.
 	Ineligible bool
+	Kind       StreamKind
+	// Uncertainty is how long before End a stream on which the device sends nothing may have failed.
+	Uncertainty   time.Duration `history:"coarse"`
+	Interruptions []Interruption
+}
+
+// StreamKind says which end of a stream sends.
+type StreamKind uint8
+
+const (
+	// StreamEcho has messages from the device, which the host returns.
+	StreamEcho StreamKind = iota
+	// StreamPush has periodic messages from the host.
+	StreamPush
+	// StreamIdlePush has one message from the host after each router fault.
+	StreamIdlePush
+	// StreamIdle has no messages, and is recorded only if it is lost.
+	StreamIdle
+)
+
+// Position is a router's part in a path.
+type Position string
+
+// The positions. A router that is both ingress and egress counts as the ingress.
+const (
+	Ingress Position = "ingress"
+	Transit Position = "transit"
+	Egress  Position = "egress"
+)
+
+// Interruption is the death of a router on a stream's present path, while the ground truth left another path.
+type Interruption struct {
+	At       time.Duration
+	Position Position
+	// Silent means that the router sent no reset.
+	Silent bool
+	// Gap is the longest wait for a message around At, or Forever if none arrived again.
+	Gap time.Duration
 }
 
 // GapThreshold is the shortest Gap that is recorded.

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultfs"
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
@@ -133,6 +134,21 @@ func (c *Controller) Measure(context.Context) timeline.Scores {
 		return nil
 	}
 	return timeline.Scores{c.node.ID: 1}
+}
+
+// AddTotals counts the requests that routers have made, and the circuits that the controller owns.
+func (c *Controller) AddTotals(totals *process.Sample) {
+	running := c.running.Load()
+	if running == nil {
+		return
+	}
+	stats := running.Stats()
+	totals.HeldCircuits[history.HeldByController] = stats.Circuits
+	for _, operation := range stats.Operations {
+		for _, count := range operation.Outcomes {
+			totals.Counts[history.RequestPrefix+history.Counter(operation.Name)] += count
+		}
+	}
 }
 
 // RunTraffic does nothing, because a controller only answers.

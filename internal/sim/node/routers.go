@@ -8,12 +8,14 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/sim/check"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
@@ -30,6 +32,7 @@ type Load interface {
 	// SetUp is called once the process's routers are ready.
 	SetUp(ctx context.Context) error
 	RunTraffic(ctx context.Context)
+	AddTotals(totals *process.Sample)
 }
 
 // Routers is the process.Role of a process that holds routers.
@@ -38,8 +41,9 @@ type Routers struct {
 	cluster  *provision.Cluster
 	monitor  *check.OwnershipMonitor
 	machines []*routerMachine
-	// load is nil beside transit routers.
-	load Load
+	// loads are set up in order.
+	loads                  []Load
+	connectionAttemptCount atomic.Uint64
 }
 
 // routerMachine is one router across its restarts.
@@ -59,8 +63,8 @@ type routerMachine struct {
 }
 
 // NewRouters returns the role of child, whose routers are not yet started.
-func NewRouters(child *process.Child, cluster *provision.Cluster, load Load) *Routers {
-	r := &Routers{child: child, cluster: cluster, monitor: check.NewOwnershipMonitor(child.Recorder), load: load}
+func NewRouters(child *process.Child, cluster *provision.Cluster, loads ...Load) *Routers {
+	r := &Routers{child: child, cluster: cluster, monitor: check.NewOwnershipMonitor(child.Recorder), loads: loads}
 	for _, id := range child.Process.Nodes {
 		if node := &child.Plan.Nodes[id]; node.Role.IsRouter() {
 			r.machines = append(r.machines, &routerMachine{owner: r, node: node, clock: newMachineClock(0)})
@@ -83,23 +87,40 @@ func (r *Routers) SetUp(ctx context.Context) error {
 		}
 	}
 	r.child.Logger.Info("routers are ready", "router_count", len(r.machines))
-	if r.load == nil {
-		return nil
+	for _, load := range r.loads {
+		if err := load.SetUp(ctx); err != nil {
+			return err
+		}
 	}
-	return r.load.SetUp(ctx)
+	return nil
 }
 
 // RunTraffic runs the load.
 func (r *Routers) RunTraffic(ctx context.Context) {
-	if r.load != nil {
-		r.load.RunTraffic(ctx)
+	var running sync.WaitGroup
+	for _, load := range r.loads {
+		running.Go(func() { load.RunTraffic(ctx) })
+	}
+	running.Wait()
+}
+
+// AddTotals covers the routers and their loads.
+func (r *Routers) AddTotals(totals *process.Sample) {
+	totals.Counts[history.RouterConnections] += r.connectionAttemptCount.Load()
+	for _, machine := range r.machines {
+		stats := machine.readStats()
+		totals.HeldCircuits[history.HeldByIngress] += stats.IngressCircuits
+		totals.HeldCircuits[history.HeldByEgress] += stats.EgressCircuits
+	}
+	for _, load := range r.loads {
+		load.AddTotals(totals)
 	}
 }
 
 // HandleEpisode schedules the episode's effect on this process's routers.
 func (r *Routers) HandleEpisode(ctx context.Context, episode timeline.Episode) {
-	if r.load != nil {
-		r.load.HandleEpisode(ctx, episode)
+	for _, load := range r.loads {
+		load.HandleEpisode(ctx, episode)
 	}
 	for _, machine := range r.machines {
 		switch {
@@ -157,6 +178,7 @@ func (m *routerMachine) start(outage *timeline.Episode) (err error) {
 	}
 	endpoint := child.Addresses.GetNodeEndpoint(m.node.ID, m.moveCount)
 	m.network, m.observer = child.Fabric.NewNetwork(m.node.ID), m.owner.monitor.NewObserver()
+	m.network.OnDial = func() { m.owner.connectionAttemptCount.Add(1) }
 	m.running, err = router.Start(router.Options{
 		Credentials: m.credentials, ListenAddress: endpoint.Listen, AdvertiseAddress: endpoint.Dial, DataDirectory: directory,
 		Network: m.network, Clock: m.clock, Logger: child.Logger.With("router", m.node.Name), Observer: m.observer.Observe,

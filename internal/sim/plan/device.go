@@ -20,9 +20,11 @@ const (
 	Revoked
 	// Canary devices may dial every service. Each times the restarts of one hosting router.
 	Canary
+	// Granted devices dial RevokedService before and after their grant.
+	Granted
 )
 
-// RevokedService is the index of the only service that a Revoked device may dial.
+// RevokedService is the index of the only service that a Revoked or Granted device may dial.
 const RevokedService = 0
 
 // Device is one client identity.
@@ -31,7 +33,7 @@ type Device struct {
 	Site     NodeID
 	Kind     DeviceKind
 	// Group indexes the population's groups for a Member, the traffic's
-	// revocations for a Revoked device, and Plan.Nodes for a Canary.
+	// revocations or grants for a Revoked or Granted device, and Plan.Nodes for a Canary.
 	Group int
 	Team  int
 }
@@ -68,6 +70,11 @@ func (p *Plan) buildDevices() {
 		if node := &p.Nodes[router]; node.Role == scenario.Hosting {
 			sites := p.regionSites[node.Region]
 			add(sites[random.IntN(len(sites))], Canary, int(router))
+		}
+	}
+	for grant := range p.Scenario.Traffic.Grants {
+		for _, sites := range p.regionSites {
+			add(sites[random.IntN(len(sites))], Granted, grant)
 		}
 	}
 }

@@ -244,7 +244,11 @@ func (p *Plan) addProcesses(layout *Layout, shard int, racks []*rack) {
 func (p *Plan) packRacks(racks []*rack) [][]NodeID {
 	connectRate := 0.0
 	for index := range p.Scenario.Traffic.Connects {
-		connectRate += p.Scenario.Traffic.Connects[index].PeakRate()
+		stream, population := &p.Scenario.Traffic.Connects[index], &p.Scenario.Population
+		connectRate += stream.PeakRate()
+		if stream.Period > 0 {
+			connectRate += float64(population.Identities) * population.Groups[population.FindGroup(stream.Group)].Share / stream.Period.Seconds()
+		}
 	}
 	sizes := mapWeights(racks, func(rack *rack) float64 {
 		return max(float64(rack.descriptors)/targetDescriptors, rack.load*connectRate/targetConnectRate)

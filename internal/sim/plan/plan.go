@@ -17,13 +17,8 @@ import (
 // NodeID indexes Plan.Nodes.
 type NodeID = faultnet.NodeID
 
-// These roles own network endpoints, and no scenario can name them.
-const (
-	// RoleSite stands for all the devices of one site.
-	RoleSite scenario.Role = "site"
-	// RoleAdmin stands for the administrators' clients.
-	RoleAdmin scenario.Role = "admin"
-)
+// RoleAdmin stands for the administrators' clients. No scenario can name it.
+const RoleAdmin scenario.Role = "admin"
 
 // firstObjectID leaves the lower IDs to the objects that bootstrapping creates.
 const firstObjectID = 1000
@@ -43,7 +38,7 @@ type Node struct {
 	// Rack is equal for nodes that share a process and have no delay between
 	// them: a site with its access routers, or hosting routers with their hosts.
 	Rack int
-	// Services are the indexes of the services that a host binds.
+	// Services are the indexes of the services that a host binds, or that are hosted at a site.
 	Services []int
 }
 
@@ -62,7 +57,7 @@ type Plan struct {
 	Sites       []NodeID
 	Admin       NodeID
 
-	// Services is in order of popularity.
+	// Services is in order of popularity, with the sites' own services last.
 	Services []Service
 	Devices  []Device
 	// CommonServiceCount is the number of leading Services that every team may dial.
@@ -91,6 +86,7 @@ func Build(source *scenario.Scenario, scale float64, seed uint64) (*Plan, error)
 	if err := p.buildTeams(); err != nil {
 		return nil, err
 	}
+	p.buildSiteServices()
 	p.buildDevices()
 	p.Admin = p.addNode(Node{Name: "admin", Role: RoleAdmin, Region: len(scaled.Topology.Regions) - 1, Rack: p.addRack()})
 	return p, nil
@@ -114,10 +110,14 @@ func (p *Plan) RegionName(node NodeID) string {
 // RoundTrip returns the fault-free round-trip time between two nodes.
 func (p *Plan) RoundTrip(from, to NodeID) time.Duration {
 	first, second := &p.Nodes[from], &p.Nodes[to]
-	if first.Rack == second.Rack {
-		return 0
+	var roundTrip time.Duration
+	if first.Role == scenario.Site || second.Role == scenario.Site {
+		roundTrip = p.Scenario.Topology.DeviceRoundTrip
 	}
-	return p.roundTrips[first.Region][second.Region]
+	if first.Rack != second.Rack {
+		roundTrip += p.roundTrips[first.Region][second.Region]
+	}
+	return roundTrip
 }
 
 // MaxRoundTrip returns the greatest fault-free round-trip time.
@@ -125,7 +125,7 @@ func (p *Plan) MaxRoundTrip() (longest time.Duration) {
 	for _, roundTrips := range p.roundTrips {
 		longest = max(longest, slices.Max(roundTrips))
 	}
-	return longest
+	return longest + p.Scenario.Topology.DeviceRoundTrip
 }
 
 // FindHost returns the node of a host's identity.

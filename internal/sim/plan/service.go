@@ -104,6 +104,26 @@ func (p *Plan) buildTeams() error {
 	return nil
 }
 
+// buildSiteServices adds a host to each site. It follows buildTeams, because no team may dial these services.
+func (p *Plan) buildSiteServices() {
+	count := p.Scenario.Population.SiteServices
+	if count == 0 {
+		return
+	}
+	for _, site := range p.Sites {
+		routers := p.Nodes[site].Routers
+		host := p.addHosts(1, min(2, len(routers)), [][]NodeID{routers})
+		p.addServiceClass(scenario.ServiceClass{Name: p.Nodes[site].Name + "-local", Count: count, HostsPerService: 1}, host)
+		p.Nodes[site].Services = p.Nodes[host[0]].Services
+	}
+}
+
+// DrawSiteService returns the index of a service at device's own site.
+func (p *Plan) DrawSiteService(device *Device, random *rand.Rand) int {
+	services := p.Nodes[device.Site].Services
+	return services[random.IntN(len(services))]
+}
+
 // DrawService returns the index of a service that device may dial. Teams are
 // sized by their services' popularity, so over all devices the draws follow
 // Service.Share.

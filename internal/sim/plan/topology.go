@@ -43,7 +43,7 @@ func (p *Plan) buildTopology() (hostingRacks [][]NodeID) {
 	for index, routers := range accessRacks {
 		first := p.Nodes[routers[0]]
 		p.Sites = append(p.Sites, p.addNode(Node{
-			Name: fmt.Sprintf("site-%d", index+1), Role: RoleSite, Region: first.Region, Routers: routers, Rack: first.Rack,
+			Name: fmt.Sprintf("site-%d", index+1), Role: scenario.Site, Region: first.Region, Routers: routers, Rack: first.Rack,
 		}))
 		p.regionSites[first.Region] = append(p.regionSites[first.Region], p.Sites[index])
 	}

@@ -55,6 +55,8 @@ type Role interface {
 	RunTraffic(ctx context.Context)
 	// Measure scores the process's nodes for a measured target.
 	Measure(ctx context.Context) timeline.Scores
+	// AddTotals adds the events since the process started, and the circuits that its nodes hold now.
+	AddTotals(totals *Sample)
 	// Finish records what remains. The nodes need not stop.
 	Finish()
 }
@@ -77,6 +79,9 @@ func NewChild(notices io.Reader, reports io.Writer) (*Child, error) {
 	if !spec.RealDelay {
 		options.RoundTrip = c.Plan.RoundTrip
 	}
+	if c.Plan.Scenario.Topology.SiteLineMbit > 0 {
+		options.FindLine = newLineFinder(c.Plan)
+	}
 	c.Fabric = faultnet.New(options)
 	if c.Process.Role != scenario.Controller {
 		c.Recorder, err = history.NewRecorder(spec.HistoryDirectory(), c.Process.Name, spec.LatestStart)
@@ -93,6 +98,7 @@ func (c *Child) Run(ctx context.Context, role Role) error {
 	}
 	go func() { cancel(c.readNotices(ctx, role)) }()
 	go c.reportProgress(ctx)
+	go c.reportSamples(ctx, role)
 	go func() {
 		if err := role.SetUp(ctx); err != nil {
 			cancel(fmt.Errorf("set-up: %w", err))

@@ -3,6 +3,7 @@ package process
 import (
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
 )
 
@@ -38,6 +39,15 @@ type Report struct {
 	Done        bool         `json:",omitempty"`
 	Measurement *Measurement `json:",omitempty"`
 	Progress    *Progress    `json:",omitempty"`
+	Sample      *Sample      `json:",omitempty"`
+}
+
+// Sample is sent at the end of each history.CountInterval of the run.
+type Sample struct {
+	At time.Duration
+	// Counts are the events since the child's previous Sample.
+	Counts       map[history.Counter]uint64
+	HeldCircuits map[history.Holder]int
 }
 
 // Measurement answers Notice.Measure.

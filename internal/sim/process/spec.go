@@ -29,6 +29,12 @@ type Spec struct {
 	// Skew bounds the difference between the shards' wall clocks.
 	Skew time.Duration
 
+	// IsTicketCacheOff makes routers ask a controller for every circuit.
+	IsTicketCacheOff bool
+	// LeakTimeout is how long the nodes have to release every circuit after the
+	// devices have closed their streams. With 0 the streams stay open.
+	LeakTimeout time.Duration
+
 	// LatestStart is when set-up must have finished. It is also the zero of the
 	// simulated network's clock, because that is needed during set-up.
 	LatestStart time.Time

@@ -40,11 +40,7 @@ func NewCluster(deployment *process.Deployment) (*Cluster, error) {
 			Name: p.Nodes[id].Name, Region: p.RegionName(id), Address: deployment.Addresses.GetNodeEndpoint(id, 0).Dial,
 		})
 	}
-	faults := p.Scenario.Faults
-	if random := p.Scenario.RandomFaults; random != nil {
-		faults = slices.Concat(faults, random.Choices)
-	}
-	c.routersMove = slices.ContainsFunc(faults, func(fault scenario.Fault) bool { return fault.NewAddress })
+	c.routersMove = slices.ContainsFunc(p.Scenario.ListPossibleFaults(), func(fault scenario.Fault) bool { return fault.NewAddress })
 	var err error
 	c.Cluster, err = bootstrap.NewCluster(request)
 	return c, err

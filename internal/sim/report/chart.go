@@ -12,11 +12,12 @@ import (
 //go:embed *.tmpl
 var templateFiles embed.FS
 
-var templates = template.Must(template.New("").Funcs(template.FuncMap{"formatFigure": formatFigure}).ParseFS(templateFiles, "*.tmpl"))
+var templates = template.Must(template.New("").Funcs(template.FuncMap{"formatFigure": formatFigure, "formatRatio": formatRatio, "formatSeconds": formatSeconds, "split": strings.Split}).ParseFS(templateFiles, "*.tmpl"))
 
 type pageData struct {
 	*Report
 	Charts []chart
+	Faults []faultRow
 }
 
 // The plot area inside chart.svg.tmpl's view box.
@@ -25,6 +26,7 @@ const (
 	plotTop, plotBottom = 72.0, 300.0
 	legendCharacterSize = 7
 	captionLineHeight   = 17
+	markerWidth         = 17
 	captionTop          = 352
 )
 
@@ -133,8 +135,15 @@ func (t *timeline) newChart(title string, logarithmic bool, lines ...series) cha
 	for _, tick := range vertical.listTicks(5.5) {
 		result.YTicks = append(result.YTicks, label{Y: vertical.scale(tick), Text: formatTick(tick)})
 	}
+	// A marker whose number would cover the previous number is only a line.
+	freeX := math.Inf(-1)
 	for index, event := range t.events {
-		result.Markers = append(result.Markers, label{X: horizontal.scale(event.at.Seconds()), Text: strconv.Itoa(index + 1)})
+		marker := label{X: horizontal.scale(event.at.Seconds())}
+		if marker.X >= freeX {
+			marker.Text = strconv.Itoa(index + 1)
+			freeX = marker.X + markerWidth
+		}
+		result.Markers = append(result.Markers, marker)
 	}
 	legendX := plotLeft
 	for index, data := range lines {
@@ -160,11 +169,12 @@ func (t *timeline) newChart(title string, logarithmic bool, lines ...series) cha
 	return result
 }
 
-// addCaptions explains the numbered markers below the plot.
-func (t *timeline) addCaptions(target *chart) {
+// addCaptions returns target with the numbered markers explained below the plot.
+func (t *timeline) addCaptions(target chart) chart {
 	for index, event := range t.events {
 		y := captionTop + index*captionLineHeight
 		target.Captions = append(target.Captions, label{Y: float64(y), Text: fmt.Sprintf("%d. At %.0f s: %s", index+1, event.at.Seconds(), event.description)})
 		target.Height = y + captionLineHeight
 	}
+	return target
 }

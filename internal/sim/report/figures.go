@@ -49,6 +49,10 @@ func newDistribution(samples []time.Duration) Distribution {
 type Latency struct {
 	Attempted  int `json:"attempted"`
 	Ineligible int `json:"ineligible"`
+	// SimulatorRetries counts the repeats after OUTCOME_UNKNOWN that the simulator added to the SDK's own, for eligible connects.
+	SimulatorRetries int `json:"simulator_retries"`
+	// MaxConnectionAttempts is the most TCP connections that a device started during one connect.
+	MaxConnectionAttempts int `json:"max_connection_attempts"`
 	Distribution
 }
 
@@ -80,6 +84,8 @@ func measureWindow(recorded *history.History, start, end time.Duration) Window {
 				result.Ineligible++
 			} else {
 				samples = append(samples, getLatency(connect))
+				result.SimulatorRetries += int(connect.RepeatCount)
+				result.MaxConnectionAttempts = max(result.MaxConnectionAttempts, int(connect.ConnectionAttempts))
 			}
 		}
 		result.Distribution = newDistribution(samples)

@@ -17,7 +17,7 @@ import (
 // formatVersion changes when a field of report.json changes its meaning.
 const formatVersion = 1
 
-// A run is void beyond either of these.
+// A run is void beyond either of these. The share does not apply if the scenario is meant to remove endpoints.
 const (
 	maxIneligibleShare = 0.005
 	maxGeneratorLag    = 10 * time.Millisecond
@@ -48,6 +48,14 @@ type Report struct {
 	Recovery          *Recovery          `json:"recovery"`
 	GeneratorLagP99Ms float64            `json:"generator_lag_p99_ms"`
 
+	TicketCache       bool              `json:"ticket_cache"`
+	Loads             map[string]Load   `json:"loads"`
+	TotalLoad         Load              `json:"total_load"`
+	DataGaps          []DataGap         `json:"data_gaps"`
+	FailedConnects    []FailedConnects  `json:"failed_connects"`
+	WithoutController WithoutController `json:"without_controller"`
+	Transfers         Transfers         `json:"transfers"`
+
 	analysis *check.Analysis
 }
 
@@ -61,9 +69,13 @@ func Build(recorded *history.History) *Report {
 		Throughput: measureThroughput(analysis), RepairGap: measureRepairGap(analysis), Takeovers: measureTakeovers(analysis),
 		RouterRestart: measureRouterRestarts(analysis), Refusal: measureRefusals(analysis),
 		Survivor: measureSurvivor(analysis), Recovery: measureRecovery(analysis), analysis: analysis,
+		Loads: map[string]Load{}, TotalLoad: measureLoad(recorded, 0, run.Duration),
+		TicketCache: !run.IsTicketCacheOff, DataGaps: measureDataGaps(analysis), FailedConnects: groupFailedConnects(analysis),
+		WithoutController: measureWithoutController(recorded), Transfers: countTransfers(recorded),
 	}
 	for _, window := range run.Windows {
 		result.Windows[window.Name] = measureWindow(recorded, window.Start, window.End)
+		result.Loads[window.Name] = measureLoad(recorded, window.Start, window.End)
 	}
 	if len(result.Takeovers) > 0 {
 		result.Takeover = result.Takeovers[0]
@@ -92,7 +104,10 @@ func (r *Report) findVoidReasons() {
 		addReason("the generator's p99 lag is %.1f ms, limit=%s", r.GeneratorLagP99Ms, maxGeneratorLag)
 	}
 	ineligible, attempted := r.Total.Warm.Ineligible+r.Total.Cold.Ineligible, r.Total.Warm.Attempted+r.Total.Cold.Attempted
-	if float64(ineligible) > maxIneligibleShare*float64(attempted) {
+	switch {
+	case attempted > 0 && ineligible == attempted:
+		addReason("all %d connects were ineligible", attempted)
+	case !recorded.Run().RemovesEndpoints && float64(ineligible) > maxIneligibleShare*float64(attempted):
 		addReason("%d of %d connects were ineligible, limit=%.1f%%", ineligible, attempted, 100*maxIneligibleShare)
 	}
 	if expected := recorded.Run().FileCount; expected > 0 && recorded.FileCount != expected {
@@ -135,10 +150,10 @@ func (r *Report) Save(directory string) error {
 	}
 	charts := r.buildCharts()
 	var page, plot bytes.Buffer
-	if err := templates.ExecuteTemplate(&page, "report.html.tmpl", pageData{r, charts}); err != nil {
+	if err := templates.ExecuteTemplate(&page, "report.html.tmpl", pageData{r, charts, r.listFaults()}); err != nil {
 		return err
 	}
-	if err := templates.ExecuteTemplate(&plot, "chart.svg.tmpl", charts[0]); err != nil {
+	if err := templates.ExecuteTemplate(&plot, "chart.svg.tmpl", newTimeline(r.analysis.History).addCaptions(charts[0])); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(directory, 0o755); err != nil {

@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"encoding/xml"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -45,12 +46,12 @@ func newHistory() *history.History {
 func TestFiguresAndTargets(t *testing.T) {
 	result := Build(newHistory())
 	expected := map[string]string{
-		"T1": "missed: warm p99.9 999 ms, p99 990 ms, 0 of 1000 failed",
+		"T1": "missed: after_fire warm p99.9 999 ms, 0 failed and 0 repeated of 1000",
 		"T2": "met: worst window with 1: 100.000%",
 		"T3": "met: 1000 circuits 2000 ms after the fault, 100 ms after detection",
-		"T4": "not_run: ", "T5": "not_run: ", "T8": "not_run: ",
+		"T4": "not_run: ", "T5": "not_run: ", "T8": "not_run: ", "T18": "not_run: ", "T19": "not_run: ", "T20": "not_run: ",
 		"T6": "met: slowest of 1: 300 ms",
-		"T7": "met: 1 MiB with 1000 circuits; 150 bytes for each added circuit",
+		"T7": "met: 1 MiB with 1000 circuits",
 	}
 	for _, target := range result.Targets {
 		if actual := target.Status + ": " + target.Figure; actual != expected[target.Name] {
@@ -91,6 +92,11 @@ func TestVerdicts(t *testing.T) {
 	}{
 		{"PASS\n", changeConnects(5, func(connect *history.Connect) { connect.Ineligible = true })},
 		{"VOID\n  void: 6 of 1001", changeConnects(6, func(connect *history.Connect) { connect.Ineligible = true })},
+		{"PASS\n", func(h *history.History) {
+			h.Runs[0].RemovesEndpoints = true
+			changeConnects(900, func(connect *history.Connect) { connect.Ineligible = true })(h)
+		}},
+		{"VOID\n  check P5", changeConnects(11, func(connect *history.Connect) { connect.Lag, connect.WrongReply = time.Second, true })},
 		{"VOID\n  void: the generator", changeConnects(11, func(connect *history.Connect) { connect.Lag = 11 * time.Millisecond })},
 		{"VOID\n  void: found 0", func(h *history.History) { h.FileCount = 0 }},
 		{"VOID\n  void: history file a", func(h *history.History) { h.Truncated = []string{"a"} }},
@@ -140,6 +146,61 @@ func TestSave(t *testing.T) {
 	for _, name := range []string{"report.html", "latency.svg"} {
 		if content := string(readFile(name)); strings.Contains(content, "<script") || !strings.Contains(content, "&lt;script") || strings.Contains(content, "NaN") {
 			t.Errorf("%s has NaN, or does not show the scenario's text as text", name)
+		}
+	}
+}
+
+func TestDataPlaneFigures(t *testing.T) {
+	h := newHistory()
+	h.Runs[0].Scenario, h.Runs[0].Scale = referenceScenario, 0.01
+	h.Runs[0].Windows = append(h.Runs[0].Windows, history.Window{Name: quietWindow, End: 10 * time.Second})
+	h.ProcessSamples = []history.ProcessSample{{Process: "access-0.0"}, {Process: "access-0.0", At: 20 * time.Second, CPU: 30 * time.Second}}
+	h.Counts = []history.Count{{Start: 30 * time.Second, Counter: dialCounter, Value: 2500}, {Start: 90 * time.Second, Counter: dialCounter, Value: 1}}
+	h.Streams = []history.Stream{
+		{Kind: history.StreamPush, Interruptions: []history.Interruption{{Position: history.Ingress, Silent: true, Gap: 500 * time.Millisecond}}},
+		{Kind: history.StreamIdlePush, Interruptions: []history.Interruption{{Position: history.Egress, Silent: true, Gap: 301 * time.Millisecond}}},
+	}
+	for index := range 100 {
+		h.Connects[index].NoController = true
+	}
+	h.Connects[50].Code = apierror.Unavailable
+	result := Build(h)
+	expected := map[string]string{
+		"T4":  "met: silent ingress, host sends: p99 500 ms over 1 streams; 0 lost",
+		"T18": "missed: silent egress, idle_host sends: p99 301 ms over 1 streams",
+		"T19": "missed: 1 of 100 failed, all served for 3.0 s",
+		"T20": "missed: 1.50 (access 1.50) cores, or 150 at scale 1",
+	}
+	for _, target := range result.Targets {
+		if actual := target.Status + ": " + target.Figure; expected[target.Name] != "" && actual != expected[target.Name] {
+			t.Errorf("%s = %q, expected %q", target.Name, actual, expected[target.Name])
+		}
+	}
+	if dials := *result.Loads[headlineWindow].DialsPerConnect; dials != 2.5 {
+		t.Errorf("dials per connect = %v, expected 2.5", dials)
+	}
+}
+
+func TestPageListsEveryFaultAndExplainsFailures(t *testing.T) {
+	h, directory := newHistory(), t.TempDir()
+	for index := range time.Duration(40) {
+		h.Faults = append(h.Faults, history.Fault{
+			Kind: history.FaultKill, Description: fmt.Sprintf("kill router-%d", index), Routers: []ids.Router{1},
+			Start: index * time.Second, End: (index + 50) * time.Second,
+		})
+	}
+	h.Runs[0].MaxIsolation = 15 * time.Second
+	h.Connects[0].Code, h.Connects[999].Code = apierror.NoPath, apierror.LeaseExpired
+	if err := Build(h).Save(directory); err != nil {
+		t.Fatal(err)
+	}
+	page, err := os.ReadFile(filepath.Join(directory, "report.html"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"kill router-39", "89.0 s (80)", "Not expected", "Expected: no controller was sure"} {
+		if !strings.Contains(string(page), expected) {
+			t.Errorf("expected %q in report.html", expected)
 		}
 	}
 }

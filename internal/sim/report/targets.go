@@ -3,10 +3,26 @@ package report
 import (
 	"fmt"
 	"strings"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
-// headlineWindow is the window that T1 is measured in.
-const headlineWindow = "after_fire"
+const (
+	// T20 is measured in quietWindow of referenceScenario.
+	referenceScenario = "region-fire"
+	quietWindow       = "before_fire"
+	headlineWindow    = "after_fire"
+
+	maxCores                 = 102
+	minTimeWithoutController = 5 * time.Minute
+)
+
+var referenceGoals = []history.LatencyGoal{
+	{Window: headlineWindow, Warm: 150 * time.Millisecond, Cold: 250 * time.Millisecond},
+	{Window: "one_survivor", Warm: 175 * time.Millisecond, Cold: 300 * time.Millisecond},
+	{Window: "after_return", Warm: 175 * time.Millisecond, Cold: 300 * time.Millisecond},
+}
 
 // Target compares a figure with its goal. The goals are set for the reference
 // scenario at full scale.
@@ -44,14 +60,17 @@ func (r *Report) compareTargets() []Target {
 		name, subject, goal string
 		compare             func(*comparison)
 	}{
-		{"T1", "Time to first byte in " + headlineWindow, "p99.9 ≤ 500 ms, p99 ≤ 250 ms, none failed", r.compareLatency},
-		{"T2", "Throughput with 2 survivors, and with 1", "≥ 99.9% in every 10 s window", r.compareThroughput},
-		{"T3", "Takeover of all orphaned circuits", "≤ 3 s after detection, ≤ 5 s after the fault", r.compareTakeovers},
-		{"T4", "Data gap when a transit router dies", "p99 ≤ 1 s if silent, ≤ 250 ms if reset, no stream lost", r.compareRepairGaps},
-		{"T5", "Hosting router's start to first reply, without quorum", "p99 ≤ 1 s", r.compareRouterRestarts},
+		{"T1", "Time to first byte", "p99.9 warm / cold: " + r.describeLatencyGoals() + "; none failed or repeated", r.compareLatency},
+		{"T2", "Eligible connects served with 2 survivors, and with 1", "100% in every 10 s window", r.compareThroughput},
+		{"T3", "Takeover of all orphaned circuits", "≤ 3 s after the fault", r.compareTakeovers},
+		{"T4", "Data gap when a router dies, whichever end sends", "p99 ≤ 250 ms, and ≤ 600 ms for an ingress; no stream lost", r.compareDataGaps},
+		{"T5", "Hosting router's start to first reply, without quorum", "p99 ≤ 500 ms", r.compareRouterRestarts},
 		{"T6", "Write or linearizable read without quorum", "always under 1 s", r.compareRefusals},
-		{"T7", "Peak RSS of the lone survivor", "≤ 2 GiB, ≤ 200 bytes for each added circuit", r.compareMemory},
-		{"T8", "Forced recovery to first write and login", "≤ 10 s, no stream lost", r.compareRecovery},
+		{"T7", "Peak RSS of the lone survivor", "≤ 2 GiB", r.compareMemory},
+		{"T8", "Forced recovery to first write and login", "≤ 2 s, no stream lost", r.compareRecovery},
+		{"T18", "A host's first message on an idle stream after a router died", "p99 ≤ 300 ms, and ≤ 1 s after an ingress's reset", r.compareIdlePushes},
+		{"T19", "Warm connects while no controller is reachable", "all succeed, for 5 minutes or more", r.compareWithoutController},
+		{"T20", "CPU of all nodes in " + quietWindow, "≤ 102 cores at scale 1, and the aim is half", r.compareCPU},
 	} {
 		var result comparison
 		definition.compare(&result)
@@ -66,15 +85,39 @@ func (r *Report) compareTargets() []Target {
 	return targets
 }
 
+// listLatencyGoals returns the scenario's own goals, or else the reference ones.
+func (r *Report) listLatencyGoals() []history.LatencyGoal {
+	if goals := r.analysis.Run().LatencyGoals; len(goals) > 0 {
+		return goals
+	}
+	return referenceGoals
+}
+
+func (r *Report) describeLatencyGoals() string {
+	formatGoal := func(goal time.Duration) string {
+		if goal == 0 {
+			return "any"
+		}
+		return goal.String()
+	}
+	var parts []string
+	for _, goal := range r.listLatencyGoals() {
+		parts = append(parts, fmt.Sprintf("%s / %s in %s", formatGoal(goal.Warm), formatGoal(goal.Cold), goal.Window))
+	}
+	return strings.Join(parts, ", ")
+}
+
 func (r *Report) compareLatency(c *comparison) {
-	add := func(name string, latency Latency) {
-		if latency.Count > 0 {
-			c.add(latency.Failed == 0 && isWithin(latency.P999Ms, 500) && isWithin(latency.P99Ms, 250), "%s p99.9 %s, p99 %s, %d of %d failed",
-				name, formatFigure(latency.P999Ms), formatFigure(latency.P99Ms), latency.Failed, latency.Count)
+	add := func(name string, latency Latency, goal time.Duration) {
+		if latency.Count > 0 && goal > 0 {
+			c.add(latency.Failed == 0 && latency.SimulatorRetries == 0 && isWithin(latency.P999Ms, toMilliseconds(goal)), "%s p99.9 %s, %d failed and %d repeated of %d",
+				name, formatFigure(latency.P999Ms), latency.Failed, latency.SimulatorRetries, latency.Count)
 		}
 	}
-	add("warm", r.Windows[headlineWindow].Warm)
-	add("cold", r.Windows[headlineWindow].Cold)
+	for _, goal := range r.listLatencyGoals() {
+		add(goal.Window+" warm", r.Windows[goal.Window].Warm, goal.Warm)
+		add(goal.Window+" cold", r.Windows[goal.Window].Cold, goal.Cold)
+	}
 }
 
 func (r *Report) compareThroughput(c *comparison) {
@@ -86,34 +129,67 @@ func (r *Report) compareThroughput(c *comparison) {
 			}
 		}
 		if found {
-			c.add(worst >= 0.999, "worst window with %d: %.3f%%", controllerCount, 100*worst)
+			c.add(worst == 1, "worst window with %d: %.3f%%", controllerCount, 100*worst)
 		}
 	}
 }
 
 func (r *Report) compareTakeovers(c *comparison) {
 	for _, takeover := range r.Takeovers {
-		c.add(isWithin(takeover.DurationMs, 5000) && isWithin(takeover.AfterDetectionMs, 3000), "%d circuits %s after the fault, %s after detection",
+		c.add(isWithin(takeover.DurationMs, 3000), "%d circuits %s after the fault, %s after detection",
 			takeover.CircuitCount, formatFigure(takeover.DurationMs), formatFigure(takeover.AfterDetectionMs))
 	}
 }
 
-func (r *Report) compareRepairGaps(c *comparison) {
-	add := func(name string, gaps Distribution, limit float64) {
-		if gaps.Count > 0 {
-			c.add(isWithin(gaps.P99Ms, limit), "%s p99 %s over %d streams", name, formatFigure(gaps.P99Ms), gaps.Count)
+func (c *comparison) addGap(gap DataGap, limitMs float64) {
+	c.add(gap.Failed == 0 && isWithin(gap.P99Ms, limitMs), "%s: p99 %s over %d streams", gap.DescribeCase(), formatFigure(gap.P99Ms), gap.Count)
+}
+
+func (r *Report) compareDataGaps(c *comparison) {
+	for _, gap := range r.DataGaps {
+		switch {
+		case gap.Sender == idleHostSender:
+		case gap.Position == history.Ingress:
+			c.addGap(gap, 600)
+		default:
+			c.addGap(gap, 250)
 		}
 	}
-	add("silent", r.RepairGap.Silent, 1000)
-	add("reset", r.RepairGap.Reset, 250)
-	if r.RepairGap.Count > 0 {
+	if len(c.figures) > 0 {
 		c.add(r.RepairGap.LostStreamCount == 0, "%d lost", r.RepairGap.LostStreamCount)
+	}
+}
+
+// compareIdlePushes has no goal for a silent ingress, which an idle device cannot notice at once.
+func (r *Report) compareIdlePushes(c *comparison) {
+	for _, gap := range r.DataGaps {
+		switch {
+		case gap.Sender != idleHostSender:
+		case gap.Position != history.Ingress:
+			c.addGap(gap, 300)
+		case !gap.Silent:
+			c.addGap(gap, 1000)
+		}
+	}
+}
+
+// compareWithoutController meets the target in a shorter outage if no connect failed. The figure states the length.
+func (r *Report) compareWithoutController(c *comparison) {
+	if connects := r.WithoutController; connects.Count > 0 {
+		c.add(connects.Failed == 0 || connects.ServedForMs >= toMilliseconds(minTimeWithoutController),
+			"%d of %d failed, all served for %s", connects.Failed, connects.Count, formatSeconds(connects.ServedForMs))
+	}
+}
+
+func (r *Report) compareCPU(c *comparison) {
+	if load := r.Loads[quietWindow]; load.TotalCores > 0 && r.Scenario == referenceScenario {
+		c.add(load.TotalCores <= maxCores*r.Scale, "%s cores, or %.0f at scale 1", load.DescribeCores(), load.TotalCores/r.Scale)
 	}
 }
 
 func (r *Report) compareRouterRestarts(c *comparison) {
 	if restarts := r.RouterRestart; restarts.Count > 0 {
-		c.add(isWithin(restarts.P99Ms, 1000), "p99 %s over %d restarts", formatFigure(restarts.P99Ms), restarts.Count)
+		c.add(isWithin(restarts.P99Ms, 500), "p99 %s over %d restarts", formatFigure(restarts.P99Ms), restarts.Count)
 	}
 }
 
@@ -128,14 +204,11 @@ func (r *Report) compareMemory(c *comparison) {
 		return
 	}
 	c.add(r.Survivor.PeakRSSBytes <= 2<<30, "%d MiB with %d circuits", r.Survivor.PeakRSSBytes>>20, r.Survivor.CircuitCount)
-	if perCircuit := r.Survivor.BytesPerAddedCircuit; perCircuit != nil {
-		c.add(*perCircuit <= 200, "%.0f bytes for each added circuit", *perCircuit)
-	}
 }
 
 func (r *Report) compareRecovery(c *comparison) {
 	if recovery := r.Recovery; recovery != nil {
-		c.add(isWithin(recovery.FirstWriteMs, 10_000) && isWithin(recovery.FirstLoginMs, 10_000) && recovery.LostStreamCount == 0,
+		c.add(isWithin(recovery.FirstWriteMs, 2000) && isWithin(recovery.FirstLoginMs, 2000) && recovery.LostStreamCount == 0,
 			"write %s, login %s, %d streams lost", formatFigure(recovery.FirstWriteMs), formatFigure(recovery.FirstLoginMs), recovery.LostStreamCount)
 	}
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,11 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
-const (
-	maxBucketCount = 400
-	// maxEventCount keeps the markers of a run with random faults readable.
-	maxEventCount = 24
-)
+const maxBucketCount = 400
 
 type event struct {
 	at          time.Duration
@@ -42,14 +39,12 @@ func newTimeline(recorded *history.History) *timeline {
 	for _, fault := range recorded.Faults {
 		description := cmp.Or(fault.Description, string(fault.Kind))
 		add(fault.Start, description)
-		if len(fault.Controllers) > 0 && fault.Kind != history.FaultRecover && fault.End >= fault.Start+time.Second {
+		if fault.Kind != history.FaultRecover && fault.End >= fault.Start+time.Second {
 			add(fault.End, "end of "+description)
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(descriptions)) {
-		if len(result.events) < maxEventCount {
-			result.events = append(result.events, event{at, strings.Join(descriptions[at], "; ")})
-		}
+		result.events = append(result.events, event{at, strings.Join(descriptions[at], "; ")})
 	}
 	return result
 }
@@ -81,13 +76,14 @@ func (r *Report) buildCharts() []chart {
 	recorded := r.analysis.History
 	t := newTimeline(recorded)
 	latency := t.newChart("Time to first reply byte (ms)", true, t.measureLatencies(recorded.Connects)...)
-	t.addCaptions(&latency)
 	memory, processor := t.measureControllers(recorded)
 	return []chart{
 		latency,
 		t.newChart("Connects and logins per second", false, t.measureClientRates(recorded)...),
+		t.newChart("Dials and connection attempts per second", false, t.measureCounts(recorded.Counts)...),
 		t.newChart("Live circuits by owner", false, r.measureOwners(t)...),
 		t.newChart("Administrative writes per second", false, t.measureWriteRates(recorded.Writes)...),
+		t.newChart("CPU by role (% of one core)", false, t.measureRoles(recorded.ProcessSamples)...),
 		t.newChart("Controller RSS (MiB)", false, memory...),
 		t.newChart("Controller CPU (% of one core)", false, processor...),
 	}
@@ -145,6 +141,53 @@ func (t *timeline) measureClientRates(recorded *history.History) []series {
 		}
 	}
 	return []series{connects, logins, failedConnects, failedLogins}
+}
+
+func (t *timeline) measureCounts(counts []history.Count) []series {
+	lines := []series{t.newSeries("dials at controllers", 0), t.newSeries("devices' connections", 0), t.newSeries("hosts' connections", 0), t.newSeries("routers' connections", 0)}
+	counters := []history.Counter{dialCounter, history.DeviceConnections, history.HostConnections, history.RouterConnections}
+	for _, count := range counts {
+		index := slices.Index(counters, count.Counter)
+		if bucket, ok := t.findBucket(count.Start); ok && index >= 0 {
+			lines[index].values[bucket] += float64(count.Value) / t.bucketSize.Seconds()
+		}
+	}
+	return lines
+}
+
+func (t *timeline) measureRoles(samples []history.ProcessSample) []series {
+	byRole := map[string]series{}
+	for _, interval := range listCPUIntervals(samples) {
+		if _, ok := byRole[interval.role]; !ok {
+			byRole[interval.role] = t.newSeries(interval.role, 0)
+		}
+		if bucket, ok := t.findBucket((interval.start + interval.end) / 2); ok {
+			byRole[interval.role].values[bucket] += 100 * float64(interval.used) / float64(t.bucketSize)
+		}
+	}
+	return slices.SortedFunc(maps.Values(byRole), func(a, b series) int { return cmp.Compare(a.name, b.name) })
+}
+
+// faultRow is one line of the page's table of faults. The markers number the charts' events.
+type faultRow struct{ Start, End, Description string }
+
+func (r *Report) listFaults() (rows []faultRow) {
+	t := newTimeline(r.analysis.History)
+	formatTime := func(at time.Duration) string {
+		text := formatSeconds(toMilliseconds(at))
+		if index := slices.IndexFunc(t.events, func(e event) bool { return e.at == at.Round(time.Second) }); index >= 0 {
+			text += fmt.Sprintf(" (%d)", index+1)
+		}
+		return text
+	}
+	for _, fault := range slices.SortedStableFunc(slices.Values(r.analysis.Faults), func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) }) {
+		row := faultRow{formatTime(fault.Start), "never", cmp.Or(fault.Description, string(fault.Kind))}
+		if fault.End < history.Forever {
+			row.End = formatTime(fault.End)
+		}
+		rows = append(rows, row)
+	}
+	return rows
 }
 
 func (t *timeline) measureWriteRates(writes []history.Write) []series {

@@ -1,6 +1,9 @@
 package scenario
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Action is what a fault does to its target.
 type Action string
@@ -38,6 +41,8 @@ const (
 	Roam Action = "roam"
 	// Reauthenticate makes devices drop their token and log in again.
 	Reauthenticate Action = "reauthenticate"
+	// PowerOffDevices ends devices silently. They start again after For, with no session.
+	PowerOffDevices Action = "power_off_devices"
 	// Recover runs a forced recovery with the targets as the survivors.
 	Recover Action = "recover"
 )
@@ -55,7 +60,8 @@ const (
 // Role classifies nodes.
 type Role string
 
-// The roles. AnyRouter appears only in a Target.
+// The roles. AnyRouter appears only in a Target. As a node, Site stands for all
+// the devices of one site. A Target with that role includes the site's routers and host.
 const (
 	Controller Role = "controller"
 	Transit    Role = "transit"
@@ -63,6 +69,7 @@ const (
 	Access     Role = "access"
 	Host       Role = "host"
 	AnyRouter  Role = "router"
+	Site       Role = "site"
 )
 
 // IsRouter reports whether nodes of role r are routers.
@@ -80,7 +87,7 @@ const (
 	PickLeader Pick = "leader"
 )
 
-// Target selects nodes or, for Roam and Reauthenticate, devices. The zero value
+// Target selects nodes or, for an action that targets devices, devices. The zero value
 // selects all. Names, Role, Regions and Group filter. Share or Count then picks
 // among the candidates that the action can affect.
 type Target struct {
@@ -117,7 +124,7 @@ type Fault struct {
 	Loss   float64       `yaml:"loss"`
 	Delay  time.Duration `yaml:"delay"`
 	Offset time.Duration `yaml:"offset"`
-	// Over spreads Roam and Reauthenticate uniformly over this time.
+	// Over spreads an action on devices uniformly over this time.
 	Over time.Duration `yaml:"over"`
 }
 
@@ -150,7 +157,9 @@ func (a Action) IsUndo() bool { return a == Start || a == Resume || a == Heal ||
 func (a Action) IsNetworkFault() bool { return a == Cut || a == Flap || a == Degrade }
 
 // TargetsDevices reports whether a acts on devices and not on nodes.
-func (a Action) TargetsDevices() bool { return a == Roam || a == Reauthenticate }
+func (a Action) TargetsDevices() bool {
+	return a == Roam || a == Reauthenticate || a == PowerOffDevices
+}
 
 // TargetsOnlyControllers reports whether a has no meaning for other roles.
 func (a Action) TargetsOnlyControllers() bool {
@@ -159,3 +168,34 @@ func (a Action) TargetsOnlyControllers() bool {
 
 // IsMeasured reports whether the target depends on a measurement during the run.
 func (t *Target) IsMeasured() bool { return t.Pick == PickBusiest || t.Pick == PickLeader }
+
+// ListPossibleFaults returns the timed faults and the choices of the random ones.
+func (s *Scenario) ListPossibleFaults() []Fault {
+	if s.RandomFaults == nil {
+		return s.Faults
+	}
+	return slices.Concat(s.Faults, s.RandomFaults.Choices)
+}
+
+// RemovesEndpoints reports whether f is meant to leave some device no path to
+// some host. A fault that only tests redundancy does so by accident, if at all.
+func (f *Fault) RemovesEndpoints() bool {
+	if !slices.Contains([]Action{Kill, PowerOff, Pause, Cut, PowerOffDevices}, f.Action) {
+		return false
+	}
+	actsOnControllers := f.Target.Role == Controller || f.Peer != nil && f.Peer.Role == Controller
+	isOneTransitRouter := f.Target.Role == Transit && f.Target.Share == 0 && (f.Target.Count == 1 || f.Target.Count == 0 && f.Target.IsMeasured())
+	return !actsOnControllers && !isOneTransitRouter && !f.Target.OnePerPair
+}
+
+// FindFirstFaultTime returns the earliest time of any fault, or Duration if there is none.
+func (s *Scenario) FindFirstFaultTime() time.Duration {
+	first := s.Duration
+	for _, fault := range s.Faults {
+		first = min(first, fault.At)
+	}
+	if s.RandomFaults != nil {
+		first = min(first, s.RandomFaults.From)
+	}
+	return first
+}

@@ -49,6 +49,14 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	traffic := &scaled.Traffic
 	scaleCount(&traffic.Probes.Count, 1)
 	scaleCount(&traffic.Readers.Count, 1)
+	traffic.Pushes = slices.Clone(traffic.Pushes)
+	for index := range traffic.Pushes {
+		scaleCount(&traffic.Pushes[index].Count, 1)
+	}
+	traffic.Transfers = slices.Clone(traffic.Transfers)
+	for index := range traffic.Transfers {
+		scaleCount(&traffic.Transfers[index].Count, 1)
+	}
 	traffic.Connects = slices.Clone(traffic.Connects)
 	for index := range traffic.Connects {
 		stream := &traffic.Connects[index]
@@ -61,6 +69,7 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	}
 	admin := &traffic.Admin
 	admin.WriteRate *= factor
+	admin.ChangeRate *= factor
 	admin.ReadRate *= factor
 	admin.LinearizableReadRate *= factor
 	admin.Bursts = slices.Clone(admin.Bursts)

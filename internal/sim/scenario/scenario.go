@@ -50,6 +50,10 @@ type Topology struct {
 	RemoteFallback bool `yaml:"remote_fallback"`
 	// Uplinks is the number of transit routers that each other router links to.
 	Uplinks int `yaml:"uplinks"`
+	// DeviceRoundTrip is added between a device and any other node.
+	DeviceRoundTrip time.Duration `yaml:"device_round_trip"`
+	// SiteLineMbit limits each site's traffic with the outside, in Mbit/s each way. 0 means no limit.
+	SiteLineMbit float64 `yaml:"site_line_mbit"`
 }
 
 // Region is a failure domain.
@@ -83,6 +87,9 @@ type Population struct {
 	Hosts    int            `yaml:"hosts"`
 	Services []ServiceClass `yaml:"services"`
 	Policies PolicyShape    `yaml:"policies"`
+	// SiteServices is the number of services that one more host at each site
+	// binds through the site's routers. Only that site's devices may dial them.
+	SiteServices int `yaml:"site_services"`
 }
 
 // Group is a named fraction of every site's devices.
@@ -114,6 +121,9 @@ type Window struct {
 	Name  string        `yaml:"name"`
 	From  time.Duration `yaml:"from"`
 	Until time.Duration `yaml:"until"`
+	// WarmGoal and ColdGoal, if either is set, replace the report's goals for the p99.9 latency.
+	WarmGoal time.Duration `yaml:"warm_goal"`
+	ColdGoal time.Duration `yaml:"cold_goal"`
 }
 
 // Parse decodes and validates a scenario. Unknown fields are errors.

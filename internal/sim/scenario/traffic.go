@@ -12,6 +12,9 @@ type Traffic struct {
 	ConnectTimeout time.Duration   `yaml:"connect_timeout"`
 	Connects       []ConnectStream `yaml:"connects"`
 	Probes         Probes          `yaml:"probes"`
+	Pushes         []Probes        `yaml:"pushes"`
+	Transfers      []Transfers     `yaml:"transfers"`
+	Grants         []Grant         `yaml:"grants"`
 	Readers        Readers         `yaml:"readers"`
 	Admin          Admin           `yaml:"admin"`
 	Revocations    []Revocation    `yaml:"revocations"`
@@ -29,7 +32,7 @@ const (
 	Forbidden ConnectKind = "forbidden"
 )
 
-// ConnectStream is a Poisson process of connects by one group.
+// ConnectStream is a Poisson process of connects by one group, or a periodic one.
 type ConnectStream struct {
 	Kind  ConnectKind `yaml:"kind"`
 	Group string      `yaml:"group"`
@@ -42,6 +45,14 @@ type ConnectStream struct {
 	Lifetimes []Lifetime `yaml:"lifetimes"`
 	// InitialCircuits are opened during set-up.
 	InitialCircuits int `yaml:"initial_circuits"`
+	// Period, in place of Rate, makes every device of the group connect once in each period.
+	Period time.Duration `yaml:"period"`
+	// Spread is the start of each period within which the devices' phases lie. The default is Period.
+	Spread time.Duration `yaml:"spread"`
+	// ReplyBytes defaults to Traffic.ReplyBytes.
+	ReplyBytes int `yaml:"reply_bytes"`
+	// AtSite dials the services of the device's own site.
+	AtSite bool `yaml:"at_site"`
 }
 
 // RatePoint is a rate in connects per second at an offset.
@@ -56,12 +67,37 @@ type Lifetime struct {
 	Mean  time.Duration `yaml:"mean"`
 }
 
-// Probes are streams that exchange sequence-checked data for the whole run.
+// Probes are streams that carry sequence-checked messages for the whole run:
+// one in each period, and one just after each router fault. In Traffic.Probes
+// the device sends and the host echoes. In Traffic.Pushes only the host sends,
+// and with no Period the stream is idle between faults.
 type Probes struct {
 	Count        int           `yaml:"count"`
 	Group        string        `yaml:"group"`
 	Period       time.Duration `yaml:"period"`
 	PayloadBytes int           `yaml:"payload_bytes"`
+}
+
+// Direction is the way that a transfer's data flows.
+type Direction string
+
+// The directions, as seen from the device.
+const (
+	Download Direction = "download"
+	Upload   Direction = "upload"
+)
+
+// Transfers are bulk transfers. Each of Count runs on one device, and starts again when it ends.
+type Transfers struct {
+	Count     int       `yaml:"count"`
+	Group     string    `yaml:"group"`
+	Direction Direction `yaml:"direction"`
+	Bytes     int       `yaml:"bytes"`
+}
+
+// Grant creates a policy for dedicated devices, one in every region, which keep dialing for the whole run.
+type Grant struct {
+	At time.Duration `yaml:"at"`
 }
 
 // Readers are devices that look up their services through a different router each time.
@@ -76,6 +112,8 @@ type Admin struct {
 	ReadRate             float64 `yaml:"read_rate"`
 	LinearizableReadRate float64 `yaml:"linearizable_read_rate"`
 	Bursts               []Burst `yaml:"bursts"`
+	// ChangeRate counts writes that also change an identity, a service or a policy that the traffic uses, and leave access as it is.
+	ChangeRate float64 `yaml:"change_rate"`
 }
 
 // Burst adds Writes writes, spread evenly from At over the duration Over.
@@ -110,7 +148,18 @@ func (t *Traffic) applyDefaults(firstGroup string) {
 	setDefault(&t.Probes.PayloadBytes, 64)
 	setDefault(&t.Readers.Period, time.Second)
 	for index := range t.Connects {
-		setDefault(&t.Connects[index].Group, firstGroup)
+		stream := &t.Connects[index]
+		setDefault(&stream.Group, firstGroup)
+		setDefault(&stream.Spread, stream.Period)
+		setDefault(&stream.ReplyBytes, t.ReplyBytes)
+	}
+	for index := range t.Pushes {
+		setDefault(&t.Pushes[index].Group, firstGroup)
+		setDefault(&t.Pushes[index].PayloadBytes, 64)
+	}
+	for index := range t.Transfers {
+		setDefault(&t.Transfers[index].Group, firstGroup)
+		setDefault(&t.Transfers[index].Direction, Download)
 	}
 }
 

@@ -16,8 +16,17 @@ const (
 	maxDuration = 12 * time.Hour
 	// minPayloadBytes keeps a wrong payload from verifying by chance.
 	minPayloadBytes = 32
-	// maxPayloadBytes lets a request travel as early data.
-	maxPayloadBytes = 16 << 10
+	// MaxPayloadBytes lets a request travel as early data.
+	MaxPayloadBytes = 16 << 10
+	// maxBodyBytes bounds a reply or a transfer, whose length travels in 32 bits.
+	maxBodyBytes = 1 << 30
+	// minLineMbit is the rate at which a packet takes about a second.
+	minLineMbit = 0.01
+	maxLineMbit = 100_000
+	// maxSiteServices bounds the listeners of one site's host.
+	maxSiteServices = 100
+	// minPeriod bounds the rate of a periodic sender.
+	minPeriod = time.Millisecond
 	// minMeasuredOffset leaves time to measure a target before its fault.
 	minMeasuredOffset = 2 * time.Second
 	// minFaultPeriod bounds the number of steps that a scenario expands to.
@@ -69,6 +78,15 @@ func (v *validator) requireFinite(path string, value float64) {
 	v.require(value >= 0 && !math.IsInf(value, 0), "%s=%v must be finite and not negative", path, value)
 }
 
+func (v *validator) requireSize(path string, size, minimum, maximum int) {
+	v.require(size >= minimum && size <= maximum, "%s=%d must be from %d to %d", path, size, minimum, maximum)
+}
+
+// requirePeriod accepts 0, which means not periodic.
+func (v *validator) requirePeriod(path string, period time.Duration) {
+	v.require(period == 0 || period >= minPeriod && period <= maxDuration, "%s=%s must be from %s to %s", path, period, minPeriod, maxDuration)
+}
+
 func (s *Scenario) validate() error {
 	v := &validator{Scenario: s}
 	v.require(s.Version == FormatVersion, "version=%d is not supported, expected %d", s.Version, FormatVersion)
@@ -91,6 +109,7 @@ func (s *Scenario) validate() error {
 		path := fmt.Sprintf("windows[%d]", index)
 		v.requireUniqueName(path, window.Name, windowNames)
 		v.requireOffset(path+".until", window.Until)
+		v.require(window.WarmGoal >= 0 && window.ColdGoal >= 0, "%s: warm_goal=%s and cold_goal=%s must not be negative", path, window.WarmGoal, window.ColdGoal)
 		v.require(window.From >= 0 && window.From < window.Until, "%s.from=%s must be from 0s to until=%s", path, window.From, window.Until)
 	}
 	for _, name := range s.Require {
@@ -118,6 +137,9 @@ func (v *validator) validateTopology() {
 	v.requireUnitSum("topology.regions: site_share values", shareSum)
 	v.require(controllerCount >= 1 && controllerCount <= 9, "topology.regions has %d controllers, expected 1 to 9", controllerCount)
 	v.require(topology.LocalRoundTrip >= 0, "topology.local_round_trip=%s must not be negative", topology.LocalRoundTrip)
+	v.require(topology.DeviceRoundTrip >= 0, "topology.device_round_trip=%s must not be negative", topology.DeviceRoundTrip)
+	v.require(topology.SiteLineMbit == 0 || topology.SiteLineMbit >= minLineMbit && topology.SiteLineMbit <= maxLineMbit,
+		"topology.site_line_mbit=%v must be from %v to %v", topology.SiteLineMbit, minLineMbit, maxLineMbit)
 	for index, roundTrip := range topology.RoundTrips {
 		path := fmt.Sprintf("topology.round_trips[%d]", index)
 		v.require(len(roundTrip.Between) == 2, "%s.between has %d regions, expected 2", path, len(roundTrip.Between))
@@ -140,6 +162,7 @@ func (v *validator) validatePopulation() {
 	population := &v.Population
 	v.require(population.Identities >= 1, "population.identities=%d must be positive", population.Identities)
 	v.require(population.Hosts >= 1, "population.hosts=%d must be positive", population.Hosts)
+	v.requireSize("population.site_services", population.SiteServices, 0, maxSiteServices)
 	v.requireFinite("population.site_skew", population.SiteSkew)
 	names, shareSum := map[string]bool{}, 0.0
 	for index, group := range population.Groups {
@@ -165,9 +188,27 @@ func (v *validator) validatePopulation() {
 func (v *validator) validateTraffic() {
 	traffic := &v.Traffic
 	v.requireFinite("traffic.service_skew", traffic.ServiceSkew)
-	for _, size := range []int{traffic.RequestBytes, traffic.ReplyBytes, traffic.Probes.PayloadBytes} {
-		v.require(size >= minPayloadBytes && size <= maxPayloadBytes, "traffic: a payload of %d bytes must have %d to %d", size, minPayloadBytes, maxPayloadBytes)
+	v.requireSize("traffic.request_bytes", traffic.RequestBytes, minPayloadBytes, MaxPayloadBytes)
+	v.requireSize("traffic.reply_bytes", traffic.ReplyBytes, minPayloadBytes, maxBodyBytes)
+	v.requireSize("traffic.probes.payload_bytes", traffic.Probes.PayloadBytes, minPayloadBytes, MaxPayloadBytes)
+	for index, pushes := range traffic.Pushes {
+		path := fmt.Sprintf("traffic.pushes[%d]", index)
+		v.requireGroup(path+".group", pushes.Group)
+		v.requireSize(path+".payload_bytes", pushes.PayloadBytes, minPayloadBytes, MaxPayloadBytes)
+		v.requirePeriod(path+".period", pushes.Period)
+		v.require(pushes.Count >= 1, "%s.count=%d must be positive", path, pushes.Count)
 	}
+	for index, transfers := range traffic.Transfers {
+		path := fmt.Sprintf("traffic.transfers[%d]", index)
+		v.requireGroup(path+".group", transfers.Group)
+		v.requireSize(path+".bytes", transfers.Bytes, 1, maxBodyBytes)
+		v.require(transfers.Count >= 1, "%s.count=%d must be positive", path, transfers.Count)
+		v.require(transfers.Direction == Download || transfers.Direction == Upload, "%s.direction=%q must be download or upload", path, transfers.Direction)
+	}
+	for index, grant := range traffic.Grants {
+		v.requireOffset(fmt.Sprintf("traffic.grants[%d].at", index), grant.At)
+	}
+	v.requireFinite("traffic.admin.change_rate", traffic.Admin.ChangeRate)
 	v.require(traffic.ConnectTimeout > 0, "traffic.connect_timeout=%s must be positive", traffic.ConnectTimeout)
 	for index := range traffic.Connects {
 		v.validateConnectStream(fmt.Sprintf("traffic.connects[%d]", index), &traffic.Connects[index])
@@ -195,6 +236,11 @@ func (v *validator) validateConnectStream(path string, stream *ConnectStream) {
 	v.require(slices.Contains([]ConnectKind{Warm, Cold, Forbidden}, stream.Kind), "%s.kind=%q must be warm, cold or forbidden", path, stream.Kind)
 	v.requireGroup(path+".group", stream.Group)
 	v.requireFinite(path+".rate", stream.Rate)
+	v.requireSize(path+".reply_bytes", stream.ReplyBytes, v.Traffic.ReplyBytes, maxBodyBytes)
+	v.requirePeriod(path+".period", stream.Period)
+	v.require(stream.Period == 0 || stream.PeakRate() == 0 && stream.Kind != Cold, "%s: period=%s excludes rate, ramp and kind cold", path, stream.Period)
+	v.require(stream.Spread >= 0 && stream.Spread <= stream.Period, "%s.spread=%s must be from 0s to period=%s", path, stream.Spread, stream.Period)
+	v.require(!stream.AtSite || v.Population.SiteServices > 0 && stream.Kind != Forbidden, "%s.at_site needs population.site_services, and kind warm or cold", path)
 	previous := time.Duration(0)
 	for _, point := range stream.Ramp {
 		v.requireFinite(path+".ramp.rate", point.Rate)

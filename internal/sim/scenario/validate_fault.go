@@ -10,6 +10,7 @@ func (v *validator) validateTimedFault(path string, fault *Fault) {
 	v.requireOffset(path+".at", fault.At)
 	v.requireOffset(path+": at + for", fault.At+fault.For)
 	_, hasInverse := fault.Action.Inverse()
+	hasInverse = hasInverse || fault.Action == PowerOffDevices
 	v.require(fault.For == 0 || fault.For > 0 && hasInverse, "%s.for=%s must be positive, and action %s must be one that can be undone", path, fault.For, fault.Action)
 	v.require(fault.Action != Flap || fault.For > 0, "%s: action flap needs for", path)
 	v.require(!fault.Target.IsMeasured() || fault.At >= minMeasuredOffset, "%s.at=%s must be at least %s with pick %s", path, fault.At, minMeasuredOffset, fault.Target.Pick)
@@ -31,7 +32,7 @@ func (v *validator) validateRandomFaults() {
 
 func (v *validator) validateFault(path string, fault *Fault) {
 	switch fault.Action {
-	case Kill, PowerOff, Start, Pause, Resume, Backup, Cut, Heal, FullDisk, RepairDisk, Recover, Reauthenticate:
+	case Kill, PowerOff, Start, Pause, Resume, Backup, Cut, Heal, FullDisk, RepairDisk, Recover, Reauthenticate, PowerOffDevices:
 	case Flap:
 		v.require(fault.Period >= minFaultPeriod, "%s.period=%s must be at least %s", path, fault.Period, minFaultPeriod)
 	case Degrade:
@@ -59,7 +60,8 @@ func (v *validator) validateFault(path string, fault *Fault) {
 
 func (v *validator) validateTarget(path string, target *Target, action Action) {
 	v.requireRegions(path+".regions", target.Regions...)
-	v.require(slices.Contains([]Role{"", Controller, Transit, Hosting, Access, Host, AnyRouter}, target.Role), "%s: unknown role %q", path, target.Role)
+	v.require(slices.Contains([]Role{"", Controller, Transit, Hosting, Access, Host, AnyRouter, Site}, target.Role), "%s: unknown role %q", path, target.Role)
+	v.require(target.Role != Site || action.IsNetworkFault(), "%s: role site needs action cut, flap or degrade, not %s", path, action)
 	v.require(target.Share >= 0 && target.Share <= 1 && target.Count >= 0 && (target.Share == 0 || target.Count == 0),
 		"%s: give share=%v in (0, 1] or a positive count=%d, not both", path, target.Share, target.Count)
 	v.require(!action.IsUndo() || target.Share == 0 && target.Count == 0 && target.Pick == "", "%s: action %s selects by names, role and regions only", path, action)

@@ -22,7 +22,7 @@ var faultKinds = map[scenario.Action]history.FaultKind{
 	scenario.Kill: history.FaultKill, scenario.PowerOff: history.FaultPowerOff, scenario.Pause: history.FaultPause,
 	scenario.Cut: history.FaultCut, scenario.Flap: history.FaultDegrade, scenario.Degrade: history.FaultDegrade,
 	scenario.SlowDisk: history.FaultDisk, scenario.FullDisk: history.FaultDisk, scenario.StepClock: history.FaultClockStep,
-	scenario.Reauthenticate: history.FaultReauthenticate, scenario.Roam: history.FaultRoam,
+	scenario.Reauthenticate: history.FaultReauthenticate, scenario.Roam: history.FaultRoam, scenario.PowerOffDevices: history.FaultDevicePowerOff,
 }
 
 // resolveFaults announces each fault's episodes shortly before it starts.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
 
@@ -44,4 +45,43 @@ func readProcessSample(processID int) (history.ProcessSample, error) {
 	}
 	status, err := source.NewStatus()
 	return history.ProcessSample{RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM, CPU: time.Duration(stat.CPUTime() * float64(time.Second))}, err
+}
+
+func (s *slot) recordSample(sample process.Sample) {
+	for counter, value := range sample.Counts {
+		start := sample.At.Truncate(history.CountInterval) - history.CountInterval
+		history.Append(s.supervisor.recorder, history.Count{Start: start, Counter: counter, Value: value})
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastSample = sample
+}
+
+// recordResidues waits for the nodes to release the circuits of the streams that
+// were closed by closedAt, and records what they still hold. A shard of several
+// waits for the whole timeout, because the others need its nodes.
+func (s *supervisor) recordResidues(ctx context.Context, closedAt time.Duration) {
+	const pollPeriod = history.CountInterval / 4
+	// The slack lets the last sample be taken after the timeout.
+	deadline := closedAt + s.Spec.LeakTimeout + 2*history.CountInterval
+	var residues []history.Residue
+	for isPending := true; isPending && s.Now() < deadline && process.Sleep(ctx, pollPeriod); {
+		residues = nil
+		isPending = s.isDistributed()
+		for _, slot := range s.slots {
+			if slot.getChild() == nil || slot.isFenced() {
+				continue
+			}
+			slot.mutex.Lock()
+			sample := slot.lastSample
+			slot.mutex.Unlock()
+			for holder, count := range sample.HeldCircuits {
+				residues = append(residues, history.Residue{ClosedAt: closedAt, At: sample.At, Process: slot.Name, Holder: holder, CircuitCount: count})
+				isPending = isPending || count > 0
+			}
+		}
+	}
+	for _, residue := range residues {
+		history.Append(s.recorder, residue)
+	}
 }

@@ -48,6 +48,8 @@ type slot struct {
 	outageStarts []time.Duration
 	// fenced means that a forced recovery has left this controller out.
 	fenced bool
+	// lastSample is the child's latest.
+	lastSample process.Sample
 }
 
 // child is one start of a process.
@@ -164,6 +166,8 @@ func (s *slot) handleReport(report process.Report) {
 		s.markDone()
 	case report.Measurement != nil:
 		s.supervisor.measurements.addScores(*report.Measurement)
+	case report.Sample != nil:
+		s.recordSample(*report.Sample)
 	case report.Progress != nil:
 		s.supervisor.narrator.addProgress(*report.Progress)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 	// drainSlack is added to the connect timeout for the last operations to end.
 	drainSlack = 2 * time.Second
 	// doneTimeout bounds the wait for a child's traffic after that.
-	doneTimeout = 30 * time.Second
+	doneTimeout = 90 * time.Second
 )
 
 // Options says which shard to run and how to start its children.
@@ -153,6 +154,10 @@ func (s *supervisor) supervise(ctx context.Context) error {
 		end = drained
 	}
 	s.SleepUntil(ctx, end)
+	if s.Spec.LeakTimeout > 0 {
+		s.narrator.printLine("Every stream is closed. The nodes have %s to release their circuits.", s.Spec.LeakTimeout)
+		s.recordResidues(ctx, s.Now())
+	}
 	return context.Cause(ctx)
 }
 
@@ -210,7 +215,8 @@ func (s *supervisor) describeRun() history.Run {
 	run := history.Run{
 		Scenario: source.Name, Seed: s.Spec.Seed, Scale: s.Spec.Scale, Duration: source.Duration, Skew: s.Spec.Skew,
 		SessionTTL: source.Limits.SessionTTL, MaxIsolation: source.Limits.MaxIsolation,
-		FileCount: s.Spec.Layout.ShardCount, RequiredChecks: source.Require,
+		FileCount: s.Spec.Layout.ShardCount, RequiredChecks: source.Require, IsTicketCacheOff: s.Spec.IsTicketCacheOff,
+		RemovesEndpoints: slices.ContainsFunc(source.ListPossibleFaults(), func(fault scenario.Fault) bool { return fault.RemovesEndpoints() }),
 	}
 	for _, planned := range s.Layout.Processes {
 		if planned.Role != scenario.Controller {
@@ -219,6 +225,9 @@ func (s *supervisor) describeRun() history.Run {
 	}
 	for _, window := range source.Windows {
 		run.Windows = append(run.Windows, history.Window{Name: window.Name, Start: window.From, End: window.Until})
+		if window.WarmGoal > 0 || window.ColdGoal > 0 {
+			run.LatencyGoals = append(run.LatencyGoals, history.LatencyGoal{Window: window.Name, Warm: window.WarmGoal, Cold: window.ColdGoal})
+		}
 	}
 	for _, id := range s.Plan.Controllers {
 		node := &s.Plan.Nodes[id]

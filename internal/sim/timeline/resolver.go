@@ -118,7 +118,7 @@ func drawRandomFaults(p *plan.Plan) (faults []scenario.Fault) {
 		}
 		fault := settings.Choices[random.IntN(len(settings.Choices))]
 		fault.At = at
-		if _, hasInverse := fault.Action.Inverse(); hasInverse {
+		if _, hasInverse := fault.Action.Inverse(); hasInverse || fault.Action == scenario.PowerOffDevices {
 			spread := time.Duration(random.Float64() * float64(settings.MaxDuration-settings.MinDuration)).Round(time.Millisecond)
 			fault.For = min(settings.MinDuration+spread, settings.Until-at)
 		}
@@ -134,7 +134,11 @@ func (r *Resolver) Resolve(index int, scores Scores) []Episode {
 	case fault.Action.IsUndo():
 		return nil
 	case fault.Action.TargetsDevices():
-		return []Episode{{FaultIndex: index, Fault: fault, End: fault.At + fault.Over}}
+		end := fault.At + fault.Over + fault.For
+		if fault.Action == scenario.PowerOffDevices && fault.For == 0 {
+			end = history.Forever
+		}
+		return []Episode{{FaultIndex: index, Fault: fault, End: end}}
 	}
 	nodes := r.selectNodes(index, "target", &fault.Target, scores)
 	var peers []plan.NodeID
@@ -191,6 +195,8 @@ func (r *Resolver) matches(target *scenario.Target, id plan.NodeID) bool {
 func (r *Resolver) listCandidates(action scenario.Action, target *scenario.Target) []plan.NodeID {
 	nodes := slices.Concat(r.plan.Controllers, r.plan.Routers, r.plan.Hosts)
 	switch {
+	case target.Role == scenario.Site:
+		nodes = slices.Clone(r.plan.Sites)
 	case action.TargetsOnlyControllers():
 		nodes = nodes[:len(r.plan.Controllers)]
 	case action == scenario.StepClock:
@@ -240,6 +246,23 @@ func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Targe
 		affectedRacks[rack] = true
 		selected = append(selected, node)
 	}
+	if target.Role == scenario.Site {
+		selected = r.addRackNodes(selected)
+	}
 	slices.Sort(selected)
 	return selected
+}
+
+// addRackNodes returns sites with their routers and hosts.
+func (r *Resolver) addRackNodes(sites []plan.NodeID) (nodes []plan.NodeID) {
+	racks := map[int]bool{}
+	for _, site := range sites {
+		racks[r.plan.Nodes[site].Rack] = true
+	}
+	for _, node := range r.plan.Nodes {
+		if racks[node.Rack] {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
 }

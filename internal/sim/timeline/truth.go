@@ -168,7 +168,7 @@ func (s *state) hasPath(site plan.NodeID, ingresses, egresses []plan.NodeID, hos
 	for _, ingress := range ingresses {
 		for _, egress := range egresses {
 			sharesComponent := slices.ContainsFunc(s.components[ingress], func(label plan.NodeID) bool { return slices.Contains(s.components[egress], label) })
-			if sharesComponent && s.isLinked(site, ingress) && s.isLinked(egress, host) {
+			if (ingress == egress || sharesComponent) && s.isLinked(site, ingress) && s.isLinked(egress, host) {
 				return true
 			}
 		}

@@ -47,7 +47,7 @@ func (d *Devices) timeRestart(ctx context.Context, canary *device, router *plan.
 	for attempt := 0; d.child.SleepUntil(ctx, start+time.Duration(attempt)*canaryPeriod); attempt++ {
 		services := p.Nodes[hosts[attempt%len(hosts)]].Services
 		dials.Go(func() {
-			result := canary.sendRequest(ctx, canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestOnce)
+			result := canary.sendRequest(ctx, canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
 			if result.err != nil {
 				return
 			}

@@ -1,8 +1,10 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,16 +22,17 @@ const (
 	minOpeners        = 64
 	maxOpeners        = 4096
 
-	revokedDialPeriod = 250 * time.Millisecond
+	dedicatedDialPeriod = 250 * time.Millisecond
 )
 
 // arrival is one planned connect.
 type arrival struct {
-	start    time.Duration
-	device   *device
-	service  *plan.Service
-	lifetime time.Duration
-	access   history.Access
+	start      time.Duration
+	device     *device
+	service    *plan.Service
+	lifetime   time.Duration
+	access     history.Access
+	replyBytes int
 	// client is acquired. previous is set for a cold connect, which closes it.
 	client, previous *sdk.Client
 }
@@ -38,6 +41,10 @@ type arrival struct {
 // no arrival waits for an earlier one.
 func (d *Devices) generateConnects(ctx context.Context, streamIndex int) {
 	p, stream := d.child.Plan, &d.traffic.Connects[streamIndex]
+	if stream.Period > 0 {
+		d.generatePeriodicConnects(ctx, streamIndex)
+		return
+	}
 	members, peakRate := d.getGroup(stream.Group).members, stream.PeakRate()
 	localRate := peakRate * d.getGroup(stream.Group).computeShare()
 	if localRate == 0 {
@@ -59,16 +66,52 @@ func (d *Devices) generateConnects(ctx context.Context, streamIndex int) {
 			return
 		}
 		if !next.acquireDevice(members, first, stream.Kind == scenario.Cold) {
-			reportExhaustion()
+			if !slices.ContainsFunc(members, func(member *device) bool { return member.wasOffSince(next.start) }) {
+				reportExhaustion()
+			}
 			continue
 		}
-		if stream.Kind == scenario.Forbidden {
-			next.service, next.access = &p.Services[p.DrawForbiddenService(next.device.Device, random)], history.AccessForbidden
-		} else {
-			next.service = &p.Services[p.DrawService(next.device.Device, random)]
-		}
+		next.drawRequest(p, stream, random)
 		d.operations.Go(func() { d.connect(ctx, &next) })
 	}
+}
+
+// generatePeriodicConnects makes each member connect to one service at one phase of every period.
+func (d *Devices) generatePeriodicConnects(ctx context.Context, streamIndex int) {
+	p, stream := d.child.Plan, &d.traffic.Connects[streamIndex]
+	random := p.NewRandom("periodic arrivals in "+d.child.Process.Name, streamIndex)
+	drawLifetime := newLifetimeMixture(stream.Lifetimes, func(lifetime scenario.Lifetime) float64 { return lifetime.Share })
+	var firstPeriod []arrival
+	for _, member := range d.getGroup(stream.Group).members {
+		first := arrival{device: member, start: time.Duration(random.Int64N(int64(stream.Spread)))}
+		first.drawRequest(p, stream, random)
+		firstPeriod = append(firstPeriod, first)
+	}
+	slices.SortFunc(firstPeriod, func(a, b arrival) int { return cmp.Compare(a.start, b.start) })
+	for periodStart := time.Duration(0); periodStart < p.Scenario.Duration; periodStart += stream.Period {
+		for _, next := range firstPeriod {
+			if next.start += periodStart; next.start >= p.Scenario.Duration || !d.child.SleepUntil(ctx, next.start) {
+				return
+			}
+			next.lifetime = drawLifetime(random)
+			next.client = next.device.acquire()
+			d.operations.Go(func() { d.connect(ctx, &next) })
+		}
+	}
+}
+
+// drawRequest sets what the arrival's device asks for.
+func (a *arrival) drawRequest(p *plan.Plan, stream *scenario.ConnectStream, random *rand.Rand) {
+	drawService := p.DrawService
+	switch {
+	case stream.Kind == scenario.Forbidden:
+		drawService = p.DrawForbiddenService
+		a.access = history.AccessForbidden
+	case stream.AtSite:
+		drawService = p.DrawSiteService
+	}
+	a.service = &p.Services[drawService(a.device.Device, random)]
+	a.replyBytes = stream.ReplyBytes
 }
 
 // acquireDevice takes members[first] or, for a cold connect, the first idle member from there on.
@@ -102,9 +145,16 @@ func newLifetimeMixture(lifetimes []scenario.Lifetime, weigh func(scenario.Lifet
 // connect carries out and records one arrival.
 func (d *Devices) connect(ctx context.Context, next *arrival) {
 	child, source := d.child, next.device
+	// A device that is off makes no request.
+	if source.wasOffSince(next.start) {
+		source.release()
+		return
+	}
+	initialAttemptCount := source.connectionAttemptCount.Load()
 	record := history.Connect{
 		Start: next.start, Lag: child.Now() - next.start, Identity: source.Identity, Service: next.service.ID,
 		Access: next.access, Cold: next.previous != nil,
+		NoController: !child.Truth.CanReachController(source.Site, source.routers, next.start, next.start),
 	}
 	ctx, cancel := d.limitOperation(ctx, next.start)
 	defer cancel()
@@ -115,12 +165,17 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 		result.arrival = child.Now()
 	}
 	if result.err == nil {
-		result = source.sendRequest(ctx, next.client, next.service, requestOnce)
+		result = source.sendRequest(ctx, next.client, next.service, newRequestHeader(d.traffic, next.replyBytes))
 	}
-	record.Latency, record.Code, record.WrongReply = result.arrival-next.start, classifyError(result.err), result.wrong
+	record.Latency = result.arrival - next.start
+	record.Code = classifyError(result.err)
+	record.WrongReply = result.isWrong()
+	record.RepeatCount = result.repeatCount
+	record.ConnectionAttempts = source.connectionAttemptCount.Load() - initialAttemptCount
 	// The answer was due within the round trips of an undisturbed connect. A
 	// later loss of every path does not excuse a connect that was already late.
-	record.Ineligible = !child.Truth.CanReachService(source.Site, source.routers, next.service, next.start, min(result.arrival, next.start+inFlightLimit))
+	record.Ineligible = source.wasOffSince(next.start) ||
+		!child.Truth.CanReachService(source.Site, source.routers, next.service, next.start, min(result.arrival, next.start+inFlightLimit))
 	history.Append(child.Recorder, record)
 	d.displayConnect(&record, result.err)
 
@@ -158,14 +213,16 @@ func (d *Devices) openInitialCircuits(ctx context.Context, streamIndex int) erro
 	drawLifetime := newLifetimeMixture(stream.Lifetimes, func(lifetime scenario.Lifetime) float64 { return lifetime.Share * lifetime.Mean.Seconds() })
 	arrivals := make([]arrival, d.apportion(stream.InitialCircuits, source))
 	for index := range arrivals {
-		member := source.members[random.IntN(len(source.members))]
-		arrivals[index] = arrival{device: member, service: &p.Services[p.DrawService(member.Device, random)], lifetime: drawLifetime(random)}
+		next := &arrivals[index]
+		next.device = source.members[random.IntN(len(source.members))]
+		next.drawRequest(p, stream, random)
+		next.lifetime = drawLifetime(random)
 	}
 	return process.RunParallel(ctx, len(arrivals), d.countOpeners(stream.InitialCircuits, source), func(ctx context.Context, index int) error {
 		next := &arrivals[index]
-		conn, err := d.openDuringSetUp(ctx, next.device, next.service, requestOnce)
+		opened, err := d.openDuringSetUp(ctx, next.device, next.service, requestHeader{kind: requestOnce})
 		if err == nil {
-			d.holdCircuit(idleCircuit{conn: conn, device: next.device, service: next.service}, next.lifetime)
+			d.holdCircuit(idleCircuit{conn: opened.conn, device: next.device, service: next.service}, next.lifetime)
 		}
 		return err
 	})
@@ -176,24 +233,23 @@ func (d *Devices) countOpeners(circuitCount int, source *group) int {
 }
 
 // openDuringSetUp acquires the device, and retries until it has a verified reply.
-func (d *Devices) openDuringSetUp(ctx context.Context, source *device, service *plan.Service, kind byte) (conn *sdk.Conn, err error) {
+func (d *Devices) openDuringSetUp(ctx context.Context, source *device, service *plan.Service, header requestHeader) (result reply, err error) {
 	client := source.acquire()
 	err = d.child.RetryPaced(ctx, "open a circuit", func(ctx context.Context) error {
-		result := source.sendRequest(ctx, client, service, kind)
-		if result.wrong {
+		result = source.sendRequest(ctx, client, service, header)
+		if result.isWrong() {
 			d.child.RecordIncident("identity %d got a wrong reply from %s during set-up", source.Identity, service.Name)
 		}
-		conn = result.conn
 		return result.err
 	})
-	return conn, err
+	return result, err
 }
 
-// runRevoked keeps dialing before and after the device's revocation.
-func (d *Devices) runRevoked(ctx context.Context, revoked *device) {
+// dialUntilEnd keeps dialing before and after the device's revocation or grant.
+func (d *Devices) dialUntilEnd(ctx context.Context, dedicated *device, access history.Access) {
 	service := &d.child.Plan.Services[plan.RevokedService]
-	d.repeatUntilEnd(ctx, revoked, revokedDialPeriod, func(start time.Duration) {
-		next := arrival{start: start, device: revoked, service: service, access: history.AccessRevoked, client: revoked.acquire()}
+	d.repeatUntilEnd(ctx, dedicated, dedicatedDialPeriod, func(start time.Duration) {
+		next := arrival{start: start, device: dedicated, service: service, access: access, replyBytes: d.traffic.ReplyBytes, client: dedicated.acquire()}
 		d.operations.Go(func() { d.connect(ctx, &next) })
 	})
 }

@@ -2,20 +2,18 @@ package traffic
 
 import (
 	"context"
-	"errors"
-	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/token"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -24,20 +22,25 @@ type device struct {
 	*plan.Device
 	owner       *Devices
 	routers     []plan.NodeID
-	network     wire.Network
 	credentials *pki.Credentials
+	// connectionAttemptCount counts the TCP connections that the device has started.
+	connectionAttemptCount atomic.Uint32
 
 	// mutex is a leaf in the lock order.
-	mutex  sync.Mutex
-	client *sdk.Client
-	// useCount counts open circuits and running operations. client is replaced only at 0.
+	mutex   sync.Mutex
+	client  *sdk.Client
+	network *faultnet.Network
+	// offCount counts the power-offs in force, and lastPowerOn is when one last ended.
+	offCount    int
+	lastPowerOn time.Duration
+	// useCount counts open circuits and running operations. A cold connect replaces client only at 0.
 	useCount int
 	// forced is the unfinished record of a forced re-authentication, or nil.
 	forced *history.Login
 }
 
 // newClient returns a client that uses the routers of credentials, in their order.
-func newClient(credentials *pki.Credentials, network wire.Network, options ...sdk.Option) *sdk.Client {
+func newClient(credentials *pki.Credentials, network *faultnet.Network, options ...sdk.Option) *sdk.Client {
 	names := make([]string, len(credentials.Routers))
 	for index, router := range credentials.Routers {
 		names[index] = router.Name
@@ -45,18 +48,60 @@ func newClient(credentials *pki.Credentials, network wire.Network, options ...sd
 	return sdk.New(credentials, append(options, sdk.WithNetwork(network), sdk.WithRouters(names...))...)
 }
 
-// classifyError returns the code that the history records for err.
-func classifyError(err error) apierror.Code {
-	code := apierror.CodeOf(err)
-	if code == apierror.Internal && !errors.Is(err, apierror.Internal) {
-		// A timeout or reset carries no code.
-		return apierror.Unavailable
-	}
-	return code
-}
-
+// createClient needs mutex, once the traffic runs.
 func (d *device) createClient() *sdk.Client {
 	return newClient(d.credentials, d.network, sdk.WithLoginObserver(d.recordLogin))
+}
+
+// createNetwork needs mutex, once the traffic runs.
+func (d *device) createNetwork() *faultnet.Network {
+	network := d.owner.child.Fabric.NewNetwork(d.Site)
+	network.OnDial = func() {
+		d.connectionAttemptCount.Add(1)
+		d.owner.connectionAttemptCount.Add(1)
+	}
+	return network
+}
+
+// getClient returns the current client to a caller that has acquired the device.
+func (d *device) getClient() *sdk.Client {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.client
+}
+
+// wasOffSince reports whether the device has been powered off at any time from start until now.
+func (d *device) wasOffSince(start time.Duration) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.offCount > 0 || d.lastPowerOn > start
+}
+
+// powerOff ends the device silently. After duration it starts with no session, and logs in.
+func (d *device) powerOff(ctx context.Context, start, duration time.Duration) {
+	child := d.owner.child
+	d.mutex.Lock()
+	d.offCount++
+	network, client := d.network, d.client
+	d.mutex.Unlock()
+	network.PowerOff(duration)
+	_ = client.Close()
+	if start+duration >= child.Plan.Scenario.Duration || !child.SleepUntil(ctx, start+duration) {
+		return
+	}
+	d.mutex.Lock()
+	d.offCount--
+	d.lastPowerOn = child.Now()
+	if d.offCount == 0 {
+		d.network = d.createNetwork()
+		d.client = d.createClient()
+	}
+	d.mutex.Unlock()
+	defer d.release()
+	ctx, cancel := d.owner.limitOperation(ctx, start+duration)
+	defer cancel()
+	// A failure shows in the device's later operations.
+	_ = d.acquire().Connect(ctx)
 }
 
 // acquire keeps the device's client until release.
@@ -72,7 +117,7 @@ func (d *device) acquire() *sdk.Client {
 func (d *device) acquireCold() (current, previous *sdk.Client) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.useCount > 0 {
+	if d.useCount > 0 || d.offCount > 0 {
 		return nil, nil
 	}
 	d.useCount++
@@ -86,62 +131,13 @@ func (d *device) release() {
 	d.useCount--
 }
 
-// reply is the outcome of one request.
-type reply struct {
-	// conn is open if err is nil.
-	conn *sdk.Conn
-	// arrival is the offset of the first reply byte, or of the failure.
-	arrival time.Duration
-	err     error
-	// wrong means that the reply failed verification.
-	wrong bool
-}
-
-// repeatDelay precedes the repeat of a request whose outcome is unknown.
-const repeatDelay = 5 * time.Millisecond
-
-var errWrongReply = apierror.New(apierror.Internal, "the reply failed verification")
-
-// sendRequest dials service with a random request as early data, and verifies
-// the reply. ctx must have a deadline.
-func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *plan.Service, kind byte) reply {
-	buffers := d.owner.exchanges.get()
-	defer d.owner.exchanges.put(buffers)
-	fillPattern(buffers.request, rand.Uint64(), uint64(d.Identity))
-	buffers.request[0] = kind
-	conn, err := client.DialEarly(ctx, service.Name, buffers.request)
-	// The SDK never repeats early data that a host may have got. This request is
-	// idempotent, so the device does, within the same deadline.
-	for errors.Is(err, sdk.ErrOutcomeUnknown) && process.Sleep(ctx, repeatDelay) {
-		conn, err = client.DialEarly(ctx, service.Name, buffers.request)
-	}
-	if err != nil {
-		return reply{arrival: d.owner.child.Now(), err: err}
-	}
-	deadline, _ := ctx.Deadline()
-	_ = conn.SetReadDeadline(deadline)
-	count, err := conn.Read(buffers.reply)
-	result := reply{conn: conn, arrival: d.owner.child.Now(), err: err}
-	if err == nil {
-		_, result.err = io.ReadFull(conn, buffers.reply[count:])
-	}
-	_ = conn.SetReadDeadline(time.Time{})
-	if result.err == nil && !buffers.verifyReply(service.Name, d.credentials.Name) {
-		result.err, result.wrong = errWrongReply, true
-	}
-	if result.err != nil {
-		_ = conn.Abort()
-	}
-	return result
-}
-
 // lookUpServices records a lookup, and compares the view with the plan.
 func (d *device) lookUpServices(ctx context.Context, client *sdk.Client, cacheDropped bool) error {
 	child := d.owner.child
 	start := child.Now()
 	view, err := client.Services(ctx)
 	record := history.Lookup{Start: start, Latency: child.Now() - start, Identity: d.Identity, Code: classifyError(err), Index: view.Index, CacheDropped: cacheDropped}
-	record.WrongView = err == nil && !slices.EqualFunc(view.Services, d.owner.expectedViews[d.Team](), func(service sdk.Service, name string) bool {
+	record.WrongView = err == nil && !slices.EqualFunc(view.Services, d.owner.listExpectedServices(d), func(service sdk.Service, name string) bool {
 		return service.Name == name
 	})
 	history.Append(child.Recorder, record)
@@ -186,12 +182,12 @@ func (d *device) reauthenticate(ctx context.Context, start time.Duration) {
 	ctx, cancel := d.owner.limitOperation(ctx, start)
 	defer cancel()
 	err := client.Reauthenticate(ctx)
-	end := child.Now()
+	end, wasOff := child.Now(), d.wasOffSince(start)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.forced = nil
 	record.Latency, record.Code = end-start, classifyError(err)
-	record.Ineligible = !child.Truth.CanReachController(d.Site, d.routers, start, end)
+	record.Ineligible = wasOff || !child.Truth.CanReachController(d.Site, d.routers, start, end)
 	history.Append(child.Recorder, *record)
 }
 

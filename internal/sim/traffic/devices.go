@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -9,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
 )
 
 // connectConcurrency bounds the devices of one process that connect at once during set-up.
@@ -28,13 +29,16 @@ type Devices struct {
 	exchanges *exchangePool
 	all       []*device
 	groups    []group
-	// expectedViews has each team's sorted service names.
+	// expectedViews has each team's sorted service names, without those of a site.
 	expectedViews []func() []string
 	idle          *closeSchedule
 	probes        []*probe
 	// ready closes when set-up has ended.
-	ready       chan struct{}
-	streamCount atomic.Uint64
+	ready                  chan struct{}
+	streamCount            atomic.Uint64
+	connectionAttemptCount atomic.Uint64
+	// downloadedBytes counts the verified bytes of transfers.
+	downloadedBytes atomic.Uint64
 	// operations tracks whatever records after the last arrival.
 	operations sync.WaitGroup
 }
@@ -56,14 +60,11 @@ func NewDevices(child *process.Child, cluster *provision.Cluster) *Devices {
 	for team := range p.Teams {
 		d.expectedViews = append(d.expectedViews, sync.OnceValue(func() []string { return p.ListServiceNames(team) }))
 	}
-	nodeProcesses, networks := make([]int, len(p.Nodes)), map[plan.NodeID]wire.Network{}
+	nodeProcesses := make([]int, len(p.Nodes))
 	for index, planned := range child.Layout.Processes {
 		for _, node := range planned.Nodes {
 			nodeProcesses[node] = index
 		}
-	}
-	for _, node := range child.Process.Nodes {
-		networks[node] = child.Fabric.NewNetwork(node)
 	}
 	for index := range d.groups {
 		d.groups[index].processSizes = make([]float64, len(child.Layout.Processes))
@@ -73,8 +74,9 @@ func NewDevices(child *process.Child, cluster *provision.Cluster) *Devices {
 		if planned.Kind == plan.Member {
 			d.groups[planned.Group].processSizes[nodeProcesses[planned.Site]]++
 		}
-		if network, isLocal := networks[planned.Site]; isLocal {
-			local := &device{Device: planned, owner: d, routers: p.ListRouters(planned), network: network}
+		if nodeProcesses[planned.Site] == child.Assignment.ProcessIndex {
+			local := &device{Device: planned, owner: d, routers: p.ListRouters(planned), lastPowerOn: -history.Forever}
+			local.network = local.createNetwork()
 			d.all = append(d.all, local)
 			if planned.Kind == plan.Member {
 				d.groups[planned.Group].members = append(d.groups[planned.Group].members, local)
@@ -107,6 +109,20 @@ func (d *Devices) apportion(total int, g *group) int {
 // limitOperation ends ctx when an operation that was due at start has failed.
 func (d *Devices) limitOperation(ctx context.Context, start time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithDeadline(ctx, d.child.ToTime(start+d.traffic.ConnectTimeout))
+}
+
+// listExpectedServices returns the sorted names of the services that member may dial.
+func (d *Devices) listExpectedServices(member *device) []string {
+	p, names := d.child.Plan, d.expectedViews[member.Team]()
+	if len(p.Nodes[member.Site].Services) == 0 {
+		return names
+	}
+	names = slices.Clone(names)
+	for _, index := range p.Nodes[member.Site].Services {
+		names = append(names, p.Services[index].Name)
+	}
+	slices.Sort(names)
+	return names
 }
 
 // SetUp connects every device, and opens the initial circuits and the probes.
@@ -149,11 +165,26 @@ func (d *Devices) RunTraffic(ctx context.Context) {
 		case plan.Reader:
 			d.operations.Go(func() { d.runReader(ctx, current) })
 		case plan.Revoked:
-			d.operations.Go(func() { d.runRevoked(ctx, current) })
+			d.operations.Go(func() { d.dialUntilEnd(ctx, current, history.AccessRevoked) })
+		case plan.Granted:
+			d.operations.Go(func() { d.dialUntilEnd(ctx, current, history.AccessGranted) })
 		}
 	}
-	d.operations.Go(func() { d.closeIdleCircuits(ctx) })
+	for index := range d.traffic.Transfers {
+		d.startTransfers(ctx, index)
+	}
+	var remaining []idleCircuit
+	d.operations.Go(func() { remaining = d.closeIdleCircuits(ctx) })
 	d.operations.Wait()
+	if d.child.Spec.LeakTimeout > 0 {
+		d.closeRemainingCircuits(ctx, remaining)
+	}
+}
+
+// AddTotals counts the devices' connection attempts and downloads.
+func (d *Devices) AddTotals(totals *process.Sample) {
+	totals.Counts[history.DeviceConnections] += d.connectionAttemptCount.Load()
+	totals.Counts[history.TransferredBytes] += d.downloadedBytes.Load()
 }
 
 // HandleEpisode schedules what the devices do about an episode.
@@ -169,8 +200,13 @@ func (d *Devices) HandleEpisode(ctx context.Context, episode timeline.Episode) {
 			d.spreadOverDevices(ctx, &episode, (*device).reauthenticate)
 		case scenario.Roam:
 			d.spreadOverDevices(ctx, &episode, (*device).roam)
-		case scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Cut:
-			d.wakeProbes(ctx, &episode)
+		case scenario.PowerOffDevices:
+			d.spreadOverDevices(ctx, &episode, func(targeted *device, ctx context.Context, start time.Duration) {
+				targeted.powerOff(ctx, start, cmp.Or(episode.Fault.For, history.Forever))
+			})
+		}
+		if routers := listInterruptedRouters(d.child.Plan, &episode); len(routers) > 0 {
+			d.wakeProbes(ctx, &episode, routers)
 			d.timeRestarts(ctx, &episode)
 		}
 	})

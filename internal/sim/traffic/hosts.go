@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
+	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
@@ -25,6 +27,13 @@ type Hosts struct {
 	cluster   *provision.Cluster
 	exchanges *exchangePool
 	hosts     []*host
+	// nextFault is closed, and replaced, just after each fault of a router.
+	nextFault atomic.Pointer[chan struct{}]
+	// servedCount counts the streams that a goroutine is serving.
+	servedCount            atomic.Int64
+	connectionAttemptCount atomic.Uint64
+	// uploadedBytes counts the verified bytes of transfers.
+	uploadedBytes atomic.Uint64
 }
 
 // host is one host across its restarts.
@@ -41,6 +50,7 @@ type host struct {
 // NewHosts returns the hosts of child, which are not yet started.
 func NewHosts(child *process.Child, cluster *provision.Cluster) *Hosts {
 	h := &Hosts{child: child, cluster: cluster, exchanges: newExchangePool(&child.Plan.Scenario.Traffic)}
+	h.nextFault.Store(new(make(chan struct{})))
 	for _, id := range child.Process.Nodes {
 		if node := &child.Plan.Nodes[id]; node.Role == scenario.Host {
 			h.hosts = append(h.hosts, &host{Hosts: h, node: node})
@@ -51,7 +61,7 @@ func NewHosts(child *process.Child, cluster *provision.Cluster) *Hosts {
 
 // SetUp returns when every service is bound through all of its host's routers.
 func (h *Hosts) SetUp(ctx context.Context) error {
-	return process.RunParallel(ctx, len(h.hosts), hostSetUpConcurrency, func(ctx context.Context, index int) error {
+	return process.RunParallel(ctx, len(h.hosts), hostSetUpConcurrency, func(_ context.Context, index int) error {
 		current := h.hosts[index]
 		listeners, err := current.start(ctx)
 		for _, listener := range listeners {
@@ -69,8 +79,18 @@ func (h *Hosts) SetUp(ctx context.Context) error {
 // RunTraffic does nothing, because hosts only answer.
 func (h *Hosts) RunTraffic(context.Context) {}
 
-// HandleEpisode schedules the outages of this process's hosts.
+// AddTotals counts the hosts' connection attempts, uploads and served streams.
+func (h *Hosts) AddTotals(totals *process.Sample) {
+	totals.Counts[history.HostConnections] += h.connectionAttemptCount.Load()
+	totals.Counts[history.TransferredBytes] += h.uploadedBytes.Load()
+	totals.HeldCircuits[history.HeldByHost] += int(h.servedCount.Load())
+}
+
+// HandleEpisode schedules the outages of this process's hosts, and their pushes after a router's fault.
 func (h *Hosts) HandleEpisode(ctx context.Context, episode timeline.Episode) {
+	if len(listInterruptedRouters(h.child.Plan, &episode)) > 0 {
+		go h.wakePushers(ctx, episode.Fault.At)
+	}
 	for _, current := range h.hosts {
 		if episode.EndsProcess() && episode.Includes(current.node.ID) {
 			go h.child.RunOutage(ctx, &episode, current.stop, func() error {
@@ -88,18 +108,19 @@ func (h *host) start(ctx context.Context) ([]*sdk.Listener, error) {
 		return nil, err
 	}
 	network := h.child.Fabric.NewNetwork(h.node.ID)
+	network.OnDial = func() { h.connectionAttemptCount.Add(1) }
 	client := newClient(credentials, network, sdk.WithLogger(h.child.Logger.With("host", h.node.Name)))
 	h.mutex.Lock()
 	h.network, h.client = network, client
 	h.mutex.Unlock()
 
 	listeners := make([]*sdk.Listener, len(h.node.Services))
-	err = process.RunParallel(ctx, len(listeners), len(listeners), func(ctx context.Context, index int) (err error) {
+	err = process.RunParallel(ctx, len(listeners), len(listeners), func(bindContext context.Context, index int) (err error) {
 		service := h.child.Plan.Services[h.node.Services[index]].Name
-		if listeners[index], err = client.Listen(ctx, service, sdk.WithRouterCount(len(h.node.Routers))); err != nil {
+		if listeners[index], err = client.Listen(bindContext, service, sdk.WithRouterCount(len(h.node.Routers))); err != nil {
 			return fmt.Errorf("host %s binds %s: %w", h.node.Name, service, err)
 		}
-		go h.acceptConnections(listeners[index], service)
+		go h.acceptConnections(ctx, listeners[index], service)
 		return nil
 	})
 	switch {
@@ -120,37 +141,59 @@ func (h *host) stop() {
 	}
 }
 
-func (h *Hosts) acceptConnections(listener *sdk.Listener, service string) {
+func (h *Hosts) acceptConnections(ctx context.Context, listener *sdk.Listener, service string) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		go h.serveConnection(conn.(*sdk.Conn), service)
+		go h.serveConnection(ctx, conn.(*sdk.Conn), service)
 	}
 }
 
 // serveConnection keeps neither a goroutine nor a reference for an idle stream:
 // the client's Close ends it at both ends. The client records every failure.
-func (h *Hosts) serveConnection(conn *sdk.Conn, service string) {
-	kind, err := h.answerRequest(conn, service)
-	if err == nil && kind == requestEcho {
-		if _, err = io.CopyBuffer(conn, conn, make([]byte, h.child.Plan.Scenario.Traffic.Probes.PayloadBytes)); err == nil {
-			err = conn.Close()
-		}
+func (h *Hosts) serveConnection(ctx context.Context, conn *sdk.Conn, service string) {
+	h.servedCount.Add(1)
+	defer h.servedCount.Add(-1)
+	header, seed, err := h.answerRequest(conn, service)
+	if err == nil {
+		err = h.continueStream(ctx, conn, header, seed)
 	}
-	if err != nil {
+	switch {
+	case errors.Is(err, errWrongReply):
+		history.Append(h.child.Recorder, history.Transfer{Start: h.child.Now(), End: h.child.Now(), Corrupt: true})
 		_ = conn.Abort()
+	case err != nil:
+		_ = conn.Abort()
+	case header.kind != requestOnce:
+		_ = conn.Close()
 	}
 }
 
-func (h *Hosts) answerRequest(conn *sdk.Conn, service string) (kind byte, err error) {
+func (h *Hosts) answerRequest(conn *sdk.Conn, service string) (header requestHeader, seed uint64, err error) {
 	buffers := h.exchanges.get()
 	defer h.exchanges.put(buffers)
 	if _, err := io.ReadFull(conn, buffers.request); err != nil {
-		return 0, err
+		return header, 0, err
 	}
 	buffers.computeReply(service, conn.PeerName())
 	_, err = conn.Write(buffers.expected)
-	return buffers.request[0], err
+	return decodeHeader(buffers.request), buffers.computeSeed(), err
+}
+
+// continueStream does what header asks for after the reply.
+func (h *Hosts) continueStream(ctx context.Context, conn *sdk.Conn, header requestHeader, seed uint64) error {
+	traffic := &h.child.Plan.Scenario.Traffic
+	switch header.kind {
+	case requestEcho:
+		_, err := io.CopyBuffer(conn, conn, make([]byte, traffic.Probes.PayloadBytes))
+		return err
+	case requestPush:
+		return h.sendPushes(ctx, conn, &traffic.Pushes[header.pushIndex], seed)
+	}
+	if err := receiveBody(conn, seed, header.uploadBytes, func(byteCount int) { h.uploadedBytes.Add(uint64(byteCount)) }); err != nil {
+		return err
+	}
+	return sendBody(conn, seed, header.downloadBytes)
 }

@@ -2,7 +2,9 @@ package traffic
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -12,8 +14,15 @@ import (
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
-// closeResolution is the precision of circuits' lifetimes.
-const closeResolution = 10 * time.Millisecond
+const (
+	// closeResolution is the precision of circuits' lifetimes.
+	closeResolution = 10 * time.Millisecond
+	// sweepPeriod is the precision with which the loss of an idle stream is dated, from the first fault on.
+	sweepPeriod = time.Second
+	// After the run and finalCloseDelay, each process closes finalClosesPerTick of its remaining circuits in each closeResolution.
+	finalCloseDelay    = time.Second
+	finalClosesPerTick = 50
+)
 
 // idleCircuit is an open stream that has had its reply.
 type idleCircuit struct {
@@ -31,6 +40,8 @@ type closeSchedule struct {
 	buckets [][]idleCircuit
 	// next is the first bucket that has not been taken.
 	next int
+	// sweptAt is the offset at which every circuit that is still here was last seen intact.
+	sweptAt atomic.Int64
 }
 
 func newCloseSchedule(duration time.Duration) *closeSchedule {
@@ -58,6 +69,31 @@ func (s *closeSchedule) takeNext() []idleCircuit {
 	return taken
 }
 
+// takeLost removes and returns the circuits that have been reset. It releases
+// the mutex between buckets, and may run only on the goroutine that calls takeNext.
+func (s *closeSchedule) takeLost() (lost []idleCircuit) {
+	for tick := s.next; tick < len(s.buckets); tick++ {
+		s.mutex.Lock()
+		bucket := s.buckets[tick]
+		s.buckets[tick] = nil
+		s.mutex.Unlock()
+		if len(bucket) == 0 {
+			continue
+		}
+		bucket = slices.DeleteFunc(bucket, func(circuit idleCircuit) bool {
+			isLost := circuit.conn.Err() != nil
+			if isLost {
+				lost = append(lost, circuit)
+			}
+			return isLost
+		})
+		s.mutex.Lock()
+		s.buckets[tick] = append(bucket, s.buckets[tick]...)
+		s.mutex.Unlock()
+	}
+	return lost
+}
+
 // holdCircuit takes over the circuit and the acquisition of its device.
 func (d *Devices) holdCircuit(circuit idleCircuit, closeAt time.Duration) {
 	d.child.AddProgress(process.Progress{CircuitChange: 1})
@@ -66,16 +102,38 @@ func (d *Devices) holdCircuit(circuit idleCircuit, closeAt time.Duration) {
 	}
 }
 
-func (d *Devices) closeIdleCircuits(ctx context.Context) {
+// closeIdleCircuits returns, at the end of the run, the circuits that are still open.
+func (d *Devices) closeIdleCircuits(ctx context.Context) []idleCircuit {
+	sweepAt := d.child.Plan.Scenario.FindFirstFaultTime()
+	sweep := func() {
+		startedAt := d.child.Now()
+		for _, circuit := range d.idle.takeLost() {
+			d.closeCircuit(circuit)
+		}
+		d.idle.sweptAt.Store(int64(startedAt))
+		sweepAt = startedAt + sweepPeriod
+	}
 	last := len(d.idle.buckets) - 1
 	for tick := 0; tick < last && d.child.SleepUntil(ctx, time.Duration(tick)*closeResolution); tick++ {
+		if d.child.Now() >= sweepAt {
+			sweep()
+		}
 		for _, circuit := range d.idle.takeNext() {
 			d.closeCircuit(circuit)
 		}
 	}
-	// Closing the rest at once would be a load that the scenario does not ask for.
-	for _, circuit := range d.idle.takeNext() {
-		d.recordIfLost(circuit)
+	sweep()
+	return d.idle.takeNext()
+}
+
+// closeRemainingCircuits is paced, because closing all at once is a load that no scenario asks for.
+func (d *Devices) closeRemainingCircuits(ctx context.Context, remaining []idleCircuit) {
+	d.child.SleepUntil(ctx, d.child.Plan.Scenario.Duration+finalCloseDelay)
+	for batch := range slices.Chunk(remaining, finalClosesPerTick) {
+		for _, circuit := range batch {
+			_ = circuit.conn.Close()
+		}
+		process.Sleep(ctx, closeResolution)
 	}
 }
 
@@ -90,7 +148,9 @@ func (d *Devices) closeCircuit(circuit idleCircuit) {
 func (d *Devices) recordIfLost(circuit idleCircuit) {
 	if err := circuit.conn.Err(); err != nil {
 		record := d.beginStream(circuit)
+		record.Kind = history.StreamIdle
 		record.MessageCount = 1
+		record.Uncertainty = d.child.Now() - max(circuit.start, time.Duration(d.idle.sweptAt.Load()))
 		d.finishStream(circuit, record, err)
 	}
 }
@@ -110,10 +170,16 @@ func (d *Devices) beginStream(circuit idleCircuit) history.Stream {
 func (d *Devices) finishStream(circuit idleCircuit, record history.Stream, err error) {
 	child, source := d.child, circuit.device
 	record.End, record.Code = child.Now(), classifyError(err)
-	host, isKnown := child.Plan.FindHost(ids.Identity(circuit.conn.Route().HostID))
-	record.Ineligible = isKnown && !child.Truth.CanReachHost(source.Site, source.routers, host, record.Start-inFlightLimit, record.End)
+	record.Ineligible = !circuit.isEligible(record.Start, record.End)
 	history.Append(child.Recorder, record)
 	if err != nil && !record.Ineligible && source.Kind != plan.Revoked {
 		child.Logger.Warn("stream lost", "stream", record.ID, "identity", record.Identity, "path", record.Path, "error", err)
 	}
+}
+
+// isEligible reports whether the ground truth left both ends running, and a path between them, throughout [from, until].
+func (c *idleCircuit) isEligible(from, until time.Duration) bool {
+	child, source := c.device.owner.child, c.device
+	host, isKnown := child.Plan.FindHost(ids.Identity(c.conn.Route().HostID))
+	return !source.wasOffSince(c.start) && (!isKnown || child.Truth.CanReachHost(source.Site, source.routers, host, from-inFlightLimit, until))
 }

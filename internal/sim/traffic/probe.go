@@ -5,84 +5,71 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
-	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
+	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 const (
 	// maxOutstandingMessages bounds a probe's messages that await their echo.
 	maxOutstandingMessages = 16
-	// wakeDelay makes sure that a fault has begun before a probe tests it.
-	wakeDelay = 3 * time.Millisecond
 	// redialDelay spaces the attempts to replace a lost probe.
 	redialDelay = time.Second
 )
 
-// probe sends numbered messages for the whole run, and verifies their echoes.
+// probe carries numbered messages for the whole run, and verifies them.
 type probe struct {
 	idleCircuit
+	settings *scenario.Probes
+	header   requestHeader
+	// seed is that of the current stream's request.
+	seed  uint64
 	phase time.Duration
-	// wake asks for a message now.
-	wake chan struct{}
-	// path is nil once the stream may have left its first path.
-	path atomic.Pointer[[]uint32]
+	// wake asks the device for a message now.
+	wake    chan struct{}
+	tracker interruptionTracker
 }
 
 func (d *Devices) openProbes(ctx context.Context) error {
-	p, source := d.child.Plan, d.getGroup(d.traffic.Probes.Group)
-	random := p.NewRandom("probes in "+d.child.Process.Name, 0)
+	err := d.openProbeSet(ctx, &d.traffic.Probes, requestHeader{kind: requestEcho})
+	for index := 0; index < len(d.traffic.Pushes) && err == nil; index++ {
+		err = d.openProbeSet(ctx, &d.traffic.Pushes[index], requestHeader{kind: requestPush, pushIndex: uint32(index)})
+	}
+	return err
+}
+
+func (d *Devices) openProbeSet(ctx context.Context, settings *scenario.Probes, header requestHeader) error {
+	p, source := d.child.Plan, d.getGroup(settings.Group)
+	random := p.NewRandom("probes in "+d.child.Process.Name, len(d.probes))
+	var added []*probe
 	add := func(member *device, service int) {
-		d.probes = append(d.probes, &probe{
-			idleCircuit: idleCircuit{device: member, service: &p.Services[service]},
-			phase:       time.Duration(random.Int64N(int64(d.traffic.Probes.Period))), wake: make(chan struct{}, 1),
+		added = append(added, &probe{
+			idleCircuit: idleCircuit{device: member, service: &p.Services[service]}, settings: settings, header: header,
+			phase: time.Duration(random.Int64N(int64(max(1, settings.Period)))), wake: make(chan struct{}, 1),
 		})
 	}
-	for range d.apportion(d.traffic.Probes.Count, source) {
+	for range d.apportion(settings.Count, source) {
 		member := source.members[random.IntN(len(source.members))]
 		add(member, p.DrawService(member.Device, random))
 	}
 	for _, current := range d.all {
-		if current.Kind == plan.Revoked {
+		if current.Kind == plan.Revoked && header.kind == requestEcho {
 			add(current, plan.RevokedService)
 		}
 	}
-	d.child.AddProgress(process.Progress{CircuitChange: len(d.probes)})
-	return process.RunParallel(ctx, len(d.probes), d.countOpeners(d.traffic.Probes.Count*circuitsPerOpener/10, source), func(ctx context.Context, index int) (err error) {
-		current := d.probes[index]
-		if current.conn, err = d.openDuringSetUp(ctx, current.device, current.service, requestEcho); err == nil {
-			current.path.Store(new(current.conn.Route().Path))
-		}
+	d.probes = append(d.probes, added...)
+	d.child.AddProgress(process.Progress{CircuitChange: len(added)})
+	return process.RunParallel(ctx, len(added), d.countOpeners(settings.Count*circuitsPerOpener/10, source), func(ctx context.Context, index int) error {
+		current := added[index]
+		opened, err := d.openDuringSetUp(ctx, current.device, current.service, header)
+		current.conn = opened.conn
+		current.seed = opened.seed
 		return err
 	})
-}
-
-// wakeProbes makes the probes that a fault may have hit send a message at once.
-// That message's delay is the data gap, whatever the probes' period.
-func (d *Devices) wakeProbes(ctx context.Context, episode *timeline.Episode) {
-	routers := map[uint32]bool{}
-	for _, id := range episode.Nodes {
-		if node := &d.child.Plan.Nodes[id]; node.Role.IsRouter() {
-			routers[node.ObjectID] = true
-		}
-	}
-	if len(routers) == 0 || !d.child.SleepUntil(ctx, episode.Fault.At+wakeDelay) {
-		return
-	}
-	for _, current := range d.probes {
-		if path := current.path.Load(); path == nil || slices.ContainsFunc(*path, func(router uint32) bool { return routers[router] }) {
-			current.path.Store(nil)
-			select {
-			case current.wake <- struct{}{}:
-			default:
-			}
-		}
-	}
 }
 
 // run replaces a lost stream, so that later faults still meet as many probes.
@@ -92,74 +79,94 @@ func (p *probe) run(ctx context.Context) {
 		return
 	}
 	for p.runStream(ctx) != nil && p.device.Kind != plan.Revoked {
-		for result := (reply{err: io.EOF}); result.err != nil; p.conn, p.start = result.conn, result.arrival {
+		result := reply{err: io.EOF}
+		for result.err != nil {
 			if !process.Sleep(ctx, redialDelay) || owner.child.Now() >= owner.child.Plan.Scenario.Duration {
 				return
 			}
 			dialContext, cancel := owner.limitOperation(ctx, owner.child.Now())
-			result = p.device.sendRequest(dialContext, p.device.client, p.service, requestEcho)
+			result = p.device.sendRequest(dialContext, p.device.getClient(), p.service, p.header)
 			cancel()
 		}
-		p.path.Store(new(p.conn.Route().Path))
+		p.conn = result.conn
+		p.seed = result.seed
+		p.start = result.arrival
 	}
 }
 
-// runStream verifies echoes until the stream ends, and records it.
+// runStream verifies messages until the stream ends, and records it.
 func (p *probe) runStream(ctx context.Context) (err error) {
 	owner := p.device.owner
 	child, record := owner.child, owner.beginStream(p.idleCircuit)
-	ctx, cancel := context.WithCancel(ctx)
-	// sendTimes has one entry for each message that awaits its echo.
-	sendTimes, senderDone := make(chan time.Duration, maxOutstandingMessages), make(chan struct{})
-	go func() {
-		defer close(senderDone)
-		p.sendMessages(ctx, record.ID, sendTimes)
-	}()
+	p.tracker.beginStream(p.idleCircuit)
 	_ = p.conn.SetReadDeadline(child.ToTime(child.Plan.Scenario.Duration + owner.traffic.ConnectTimeout))
-	received, expected := make([]byte, owner.traffic.Probes.PayloadBytes), make([]byte, owner.traffic.Probes.PayloadBytes)
-	for lastEcho := p.start; err == nil; {
-		_, err = io.ReadFull(p.conn, received)
-		now := child.Now()
-		isOutstanding := len(sendTimes) > 0
+	if p.header.kind == requestPush {
+		err = p.receivePushes(&record)
+	} else {
+		err = p.exchangeEchoes(ctx, &record)
+	}
+	record.Corrupt = errors.Is(err, errWrongReply)
+	record.Interruptions = p.tracker.endStream()
+	owner.finishStream(p.idleCircuit, record, err)
+	_ = p.conn.Abort()
+	return err
+}
+
+// recordWait records that a message was awaited from start until now, when it arrived or the stream ended.
+func (p *probe) recordWait(record *history.Stream, start, now time.Duration) {
+	if now-start >= history.GapThreshold {
+		history.Append(p.device.owner.child.Recorder, history.Gap{Stream: record.ID, Start: start, End: now})
+	}
+}
+
+// exchangeEchoes returns nil if the stream ends with the run.
+func (p *probe) exchangeEchoes(ctx context.Context, record *history.Stream) error {
+	child := p.device.owner.child
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// sendTimes has one entry for each message that awaits its echo.
+	sendTimes := make(chan time.Duration, maxOutstandingMessages)
+	go p.sendMessages(ctx, p.conn, record.ID, sendTimes)
+	received, expected := make([]byte, p.settings.PayloadBytes), make([]byte, p.settings.PayloadBytes)
+	for lastEcho := p.start; ; record.MessageCount++ {
+		_, err := io.ReadFull(p.conn, received)
+		now, isOutstanding := child.Now(), len(sendTimes) > 0
 		if isOutstanding {
-			if start := max(<-sendTimes, lastEcho); now-start >= history.GapThreshold {
-				history.Append(child.Recorder, history.Gap{Stream: record.ID, Start: start, End: now})
+			sentAt := <-sendTimes
+			p.recordWait(record, max(sentAt, lastEcho), now)
+			if err == nil {
+				p.tracker.addMessage(sentAt, lastEcho, now)
 			}
 		}
 		fillPattern(expected, record.ID, record.MessageCount)
 		switch {
 		case err == nil && isOutstanding && bytes.Equal(received, expected):
-			record.MessageCount++
 			lastEcho = now
-		case err == nil, errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF) && (isOutstanding || now < child.Plan.Scenario.Duration):
-			record.Corrupt, err = true, errWrongReply
+		case errors.Is(err, io.EOF) && !isOutstanding && now >= child.Plan.Scenario.Duration:
+			return nil
+		case err == nil || isEndOfStream(err):
+			return errWrongReply
+		default:
+			return err
 		}
 	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	owner.finishStream(p.idleCircuit, record, err)
-	cancel()
-	_ = p.conn.Abort()
-	<-senderDone
-	return err
 }
 
 // sendMessages does not wait for echoes, so several messages are in flight across a path change.
-func (p *probe) sendMessages(ctx context.Context, streamID uint64, sendTimes chan<- time.Duration) {
+func (p *probe) sendMessages(ctx context.Context, conn *sdk.Conn, streamID uint64, sendTimes chan<- time.Duration) {
 	owner := p.device.owner
-	period, duration := owner.traffic.Probes.Period, owner.child.Plan.Scenario.Duration
-	message := make([]byte, owner.traffic.Probes.PayloadBytes)
+	period, duration := p.settings.Period, owner.child.Plan.Scenario.Duration
+	message := make([]byte, p.settings.PayloadBytes)
 	timer := time.NewTimer(period)
 	defer timer.Stop()
 	for sequence := uint64(0); ; sequence++ {
 		now := owner.child.Now()
-		due := now + period - (now+p.phase)%period
+		due := min(now+period-(now+p.phase)%period, duration)
 		timer.Reset(due - now)
 		select {
 		case <-timer.C:
 			if due >= duration {
-				_ = p.conn.CloseWrite()
+				_ = conn.CloseWrite()
 				return
 			}
 		case <-p.wake:
@@ -172,7 +179,7 @@ func (p *probe) sendMessages(ctx context.Context, streamID uint64, sendTimes cha
 			return
 		}
 		fillPattern(message, streamID, sequence)
-		if _, err := p.conn.Write(message); err != nil {
+		if _, err := conn.Write(message); err != nil {
 			return
 		}
 	}

@@ -1,0 +1,78 @@
+package history
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+// Grant is a write that gives an identity access. End is Forever if it was never acknowledged.
+type Grant struct {
+	Start, End time.Duration
+	Identity   ids.Identity
+}
+
+// Transfer is one bulk transfer that ended, or that the end of the run cut short with Code 0.
+type Transfer struct {
+	Start, End time.Duration `history:"coarse"`
+	Identity   ids.Identity
+	Code       apierror.Code
+	// Corrupt means that bytes arrived and failed verification.
+	Corrupt bool
+	// Ineligible means that the ground truth killed one of its ends or left it no path.
+	Ineligible bool
+}
+
+// Counter names what a Count counts.
+type Counter string
+
+// The counters. A controller also counts each operation that it serves, as RequestPrefix and the operation's name.
+const (
+	DeviceConnections Counter = "device_connection_attempts"
+	HostConnections   Counter = "host_connection_attempts"
+	RouterConnections Counter = "router_connection_attempts"
+	SocketWrites      Counter = "socket_writes"
+	// TransferredBytes counts the verified bytes of transfers, at their receivers.
+	TransferredBytes Counter = "transferred_bytes"
+	RequestPrefix    Counter = "controller_requests_"
+)
+
+// CountInterval is the time that one Count covers.
+const CountInterval = time.Second
+
+// Count is one process's events of one kind in the CountInterval from Start.
+type Count struct {
+	Start   time.Duration `history:"coarse,delta"`
+	Counter Counter
+	Value   uint64
+}
+
+// FinalState is one controller's whole configuration after the traffic has ended.
+type FinalState struct {
+	Start, End time.Duration
+	Controller ids.Controller
+	// Code is STALE_REPLICA if the controller lacks an index that the administrators have seen.
+	Code          apierror.Code
+	Index, Digest uint64
+}
+
+// Holder names a kind of node that keeps state for a circuit.
+type Holder string
+
+// The holders. A host counts only the streams that its application reads or writes.
+const (
+	HeldByIngress    Holder = "ingress"
+	HeldByEgress     Holder = "egress"
+	HeldByController Holder = "controller"
+	HeldByHost       Holder = "host"
+)
+
+// Residue is the number of circuits that one process's nodes still held at At,
+// after the devices had closed every stream at ClosedAt.
+type Residue struct {
+	ClosedAt, At time.Duration
+	Process      string
+	Holder       Holder
+	CircuitCount int
+}

@@ -1,0 +1,87 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
+	"github.com/wirrin-logistics/holdfast/internal/sim/process"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+// reply is the outcome of one request.
+type reply struct {
+	// conn is open if err is nil.
+	conn *sdk.Conn
+	// seed determines the bodies and pushed messages that follow the request.
+	seed uint64
+	// arrival is the offset of the first reply byte, or of the failure.
+	arrival time.Duration
+	err     error
+	// repeatCount counts the repeats of the request after an unknown outcome.
+	repeatCount uint32
+}
+
+func (r *reply) isWrong() bool { return errors.Is(r.err, errWrongReply) }
+
+// repeatDelay precedes the repeat of a request whose outcome is unknown.
+const repeatDelay = 5 * time.Millisecond
+
+// errWrongReply is a plain error, so that no error of the product matches it.
+var errWrongReply = errors.New("the reply failed verification")
+
+// classifyError returns the code that the history records for err.
+func classifyError(err error) apierror.Code {
+	code := apierror.CodeOf(err)
+	if code == apierror.Internal && !errors.Is(err, apierror.Internal) && !errors.Is(err, errWrongReply) {
+		// A timeout or reset carries no code.
+		return apierror.Unavailable
+	}
+	return code
+}
+
+// sendRequest dials service with a random request as early data, and verifies
+// the reply. The caller carries out the bodies of a requestTransfer. ctx must have a deadline.
+func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *plan.Service, header requestHeader) (result reply) {
+	buffers := d.owner.exchanges.get()
+	defer d.owner.exchanges.put(buffers)
+	fillPattern(buffers.request, rand.Uint64(), uint64(d.Identity))
+	header.encode(buffers.request)
+	result.seed = buffers.computeSeed()
+	conn, err := client.DialEarly(ctx, service.Name, buffers.request)
+	// The SDK never repeats early data that a host may have got. This request is
+	// idempotent, so the device does, within the same deadline.
+	for errors.Is(err, sdk.ErrOutcomeUnknown) && process.Sleep(ctx, repeatDelay) {
+		result.repeatCount++
+		conn, err = client.DialEarly(ctx, service.Name, buffers.request)
+	}
+	if err != nil {
+		result.arrival = d.owner.child.Now()
+		result.err = err
+		return result
+	}
+	deadline, _ := ctx.Deadline()
+	_ = conn.SetReadDeadline(deadline)
+	count, err := conn.Read(buffers.reply)
+	result.arrival = d.owner.child.Now()
+	if err == nil {
+		_, err = io.ReadFull(conn, buffers.reply[count:])
+	}
+	if err == nil && !buffers.verifyReply(service.Name, d.credentials.Name) {
+		err = errWrongReply
+	}
+	if err == nil && header.kind == requestOnce {
+		err = receiveBody(conn, result.seed, header.downloadBytes, func(int) {})
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+	if err != nil {
+		_ = conn.Abort()
+	}
+	result.conn = conn
+	result.err = err
+	return result
+}
