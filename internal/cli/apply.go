@@ -12,6 +12,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
+const regionWarning = "Warning: no controller in a second region has confirmed this write."
+
 // writeReport is the output of every command that commits transactions.
 type writeReport struct {
 	Index          uint64 `json:"index"`
@@ -42,7 +44,7 @@ func (a *application) printWriteReport(report writeReport) error {
 		}
 		text.WriteLine("Committed at index %d: %s.", report.Index, counts)
 		if !report.RegionDurable {
-			text.WriteLine("Warning: no controller in a second region has confirmed this write.")
+			text.WriteLine(regionWarning)
 		}
 	})
 }
@@ -58,7 +60,7 @@ func (a *application) applyAndPrint(ctx context.Context, api *client.Client, req
 }
 
 func addRequestIDFlag(command *cobra.Command, requestID *string) {
-	command.Flags().StringVar(requestID, "request-id", "", "idempotency key: a retry with the same `ID` returns the first result (default random)")
+	command.Flags().StringVar(requestID, "request-id", "", "idempotency key: a retry with the same `ID` and content returns the first result (default random)")
 }
 
 func (a *application) newApplyCommand() *cobra.Command {
@@ -123,6 +125,9 @@ func (a *application) newResolveCommand() *cobra.Command {
 			response, err := api.ResolveRequest(ctx, arguments[0])
 			if err != nil {
 				return err
+			}
+			if response.UnknownReason != "" {
+				return apierror.New(apierror.OutcomeUnknown, "request_id=%s is now aborted, but whether it applied earlier is unknown: %s", arguments[0], response.UnknownReason)
 			}
 			return a.writeResult(output.Object{response}, func(text *output.Text) {
 				switch {

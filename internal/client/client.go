@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -23,6 +24,8 @@ type Options struct {
 	// Controller is the only HOST:PORT to use, if set.
 	Controller string
 	Network    wire.Network
+	// ReadIDToken returns the ID token that a staff identity sends with each request, or "".
+	ReadIDToken func() string
 }
 
 // Client is safe for concurrent use. Its methods do not modify their requests.
@@ -77,7 +80,7 @@ func newClient(addresses []string, config *tls.Config, options Options) (*Client
 	}
 	lifetime, disconnect := context.WithCancel(context.Background())
 	c := &Client{state: &state{}, pool: &pool{}, disconnect: disconnect}
-	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options.Network, address, config) }
+	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options, address, config) }
 	for _, address := range addresses {
 		c.pool.endpoints = append(c.pool.endpoints, c.addEndpoint(address))
 	}
@@ -94,6 +97,15 @@ func (c *Client) Close() error {
 
 // Credentials returns the credentials that the client was created with.
 func (c *Client) Credentials() *pki.Credentials { return c.credentials }
+
+// ScaleTimeout returns timeout plus the round trips that one request may need on the slowest measured path.
+func (c *Client) ScaleTimeout(timeout time.Duration) time.Duration {
+	var roundTrip time.Duration
+	for _, e := range c.pool.endpoints {
+		roundTrip = max(roundTrip, e.getRoundTrip())
+	}
+	return timeout + silenceRoundTrips*roundTrip
+}
 
 // Index returns the highest index seen.
 func (c *Client) Index() uint64 { return c.state.readIndex() }

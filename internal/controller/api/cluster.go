@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
@@ -30,6 +32,26 @@ func (s *Server) TransferLeader(ctx context.Context, request *apiv1.TransferLead
 		return nil, err
 	}
 	return &apiv1.TransferLeaderResponse{Leader: request.Target}, nil
+}
+
+// StepTime implements ClusterService.
+func (s *Server) StepTime(ctx context.Context, request *apiv1.StepTimeRequest) (*apiv1.StepTimeResponse, error) {
+	// The step carries no actor for the store to check, so the admin is checked against current state.
+	if err := s.prepareRead(ctx, 0, true); err != nil {
+		return nil, err
+	}
+	admin, err := s.authorizeWrite(ctx)
+	if err != nil {
+		return nil, err
+	}
+	step, err := s.Node.StepTime(ctx, time.UnixMilli(request.WallMs), request.DryRun)
+	if !request.DryRun {
+		s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeWrite, Actor: admin.Name, Target: "step cluster time", Detail: fmt.Sprintf("step=%s", step.Size)}, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.StepTimeResponse{StepMs: step.Size.Milliseconds(), ClusterTimeMs: step.Target.UnixMilli()}, nil
 }
 
 // RotateSigningKey implements ClusterService. The previous key stays valid for
@@ -83,7 +105,11 @@ func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, strea
 		return encodeError(err)
 	}
 	output := bufio.NewWriterSize(chunkWriter{stream}, backupChunkSize)
-	info, err := s.Node.Backup(ctx, output)
+	var info consensus.BackupInfo
+	err := s.Blocks.WriteBackupSection(output)
+	if err == nil && !request.BlocksOnly {
+		info, err = s.Node.Backup(ctx, output)
+	}
 	if err == nil {
 		err = output.Flush()
 	}
@@ -94,7 +120,7 @@ func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, strea
 
 // WatchAudit implements ClusterService.
 func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, stream *connect.ServerStream[apiv1.AuditEvent]) error {
-	if _, err := s.authorizeAdmin(ctx, lease.ClusterStatus); err != nil {
+	if _, err := s.authorizeAdmin(ctx, lease.LocalRead); err != nil {
 		return encodeError(err)
 	}
 	subscription, err := s.Audit.Subscribe()
@@ -103,8 +129,11 @@ func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, str
 	}
 	defer subscription.Close()
 	for event := subscription.Receive(ctx); event != nil; event = subscription.Receive(ctx) {
-		// A revoked admin's stream ends before its next event.
+		// The stream of a revoked caller, or of a controller whose lease has ended, stops before its next event.
 		if _, err := s.authenticateAdmin(ctx); err != nil {
+			return encodeError(err)
+		}
+		if err := s.checkRequestLease(ctx, lease.LocalRead); err != nil {
 			return encodeError(err)
 		}
 		if err := stream.Send(event); err != nil {
@@ -114,11 +143,22 @@ func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, str
 	return nil
 }
 
+// TrustDisk implements LocalService.
+func (s *Server) TrustDisk(ctx context.Context, _ *apiv1.TrustDiskRequest) (*apiv1.TrustDiskResponse, error) {
+	changed, err := s.Node.TrustDisk(ctx)
+	s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeRecovery, Target: s.ReadCredentials().Name, Detail: fmt.Sprintf("trust_disk changed=%t", changed)}, err)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.TrustDiskResponse{Changed: changed}, nil
+}
+
 // Recover implements LocalService.
 func (s *Server) Recover(ctx context.Context, request *apiv1.RecoverRequest) (*apiv1.RecoverResponse, error) {
-	report, err := s.Node.Recover(ctx, request.Survivors, request.DryRun)
+	report, err := s.Node.Recover(ctx, consensus.RecoveryOptions{Survivors: request.Survivors, DryRun: request.DryRun, IgnoreRouters: request.IgnoreRouters})
 	s.Audit.Record(&apiv1.AuditEvent{
-		Type: audit.TypeRecovery, Target: strings.Join(request.Survivors, ","), Index: report.Index, Detail: fmt.Sprintf("dry_run=%t", request.DryRun),
+		Type: audit.TypeRecovery, Target: strings.Join(request.Survivors, ","), Index: report.Index,
+		Detail: fmt.Sprintf("dry_run=%t ignore_routers=%t", request.DryRun, request.IgnoreRouters),
 	}, err)
 	if err != nil {
 		return nil, err

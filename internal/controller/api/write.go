@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -31,22 +33,57 @@ func scopeRequestID(admin store.Identity, requestID string) (string, error) {
 
 // Commit applies a transaction of the controller itself.
 func (s *Server) Commit(ctx context.Context, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
-	return s.commitRequest(ctx, "controller/"+rand.Text(), transaction)
+	return s.commitRequest(ctx, "controller/"+rand.Text(), transaction, 0)
 }
 
-func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+func (s *Server) commitRequest(ctx context.Context, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	command, err := store.EncodeCommand(transaction)
 	if err != nil {
 		return nil, err
 	}
-	written, err := s.Node.Write(ctx, requestID, command)
+	if err := s.checkControllerDeletes(ctx, transaction); err != nil {
+		return nil, err
+	}
+	if transaction.ExpectedIndex != 0 {
+		index, err := s.Node.ReadIndex(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// The store cannot check this, because it must replay the writes that v0.2.0 accepted.
+		if conflict := checkExpectedEpoch(transaction.ExpectedIndex, index); conflict != nil {
+			return decodeWrite(s.Node.RejectWrite(ctx, requestID, contentHash, conflict))
+		}
+	}
+	return decodeWrite(s.Node.Write(ctx, requestID, command, contentHash))
+}
+
+// checkExpectedEpoch refuses an index from before a forced recovery or restore, whose state may be lost.
+func checkExpectedEpoch(expectedIndex, index uint64) *apierror.Error {
+	expectedEpoch, epoch := consensus.GetEpochNumber(expectedIndex), consensus.GetEpochNumber(index)
+	if expectedIndex == 0 || expectedEpoch >= epoch {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "expected_index=%d is of cluster_epoch=%d, whose state a recovery to cluster_epoch=%d may have lost; read the configuration again",
+		expectedIndex, expectedEpoch, epoch)
+}
+
+func (s *Server) checkControllerDeletes(ctx context.Context, transaction *apiv1.Transaction) error {
+	var names []string
+	for _, reference := range transaction.Deletes {
+		if reference.Kind == apiv1.Kind_KIND_CONTROLLER {
+			names = append(names, reference.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return s.Node.CheckRemoval(ctx, names)
+}
+
+func decodeWrite(written consensus.WriteResult, err error) (*apiv1.ApplyResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeWrite(written)
-}
-
-func decodeWrite(written consensus.WriteResult) (*apiv1.ApplyResponse, error) {
 	result, err := store.DecodeResult(written.Result)
 	if err != nil {
 		return nil, err
@@ -54,8 +91,13 @@ func decodeWrite(written consensus.WriteResult) (*apiv1.ApplyResponse, error) {
 	return &apiv1.ApplyResponse{Index: written.Index, RegionDurable: written.RegionDurable, Result: result}, nil
 }
 
-// commitAsAdmin generates a request ID if requestID is empty.
+// commitAsAdmin generates a request ID if requestID is empty. A retry returns the first result, whatever its transaction.
 func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
+	return s.commitContentAsAdmin(ctx, admin, requestID, transaction, 0)
+}
+
+// commitContentAsAdmin is commitAsAdmin, and refuses a retry with another nonzero contentHash.
+func (s *Server) commitContentAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	if requestID == "" {
 		requestID = rand.Text()
 	}
@@ -63,8 +105,10 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 	if err != nil {
 		return nil, err
 	}
-	transaction.ActorId, transaction.ActorKey = uint32(admin.ID), admin.PublicKey[:]
-	response, err := s.commitRequest(ctx, scopedID, transaction)
+	if err := s.setActor(ctx, admin, transaction); err != nil {
+		return nil, err
+	}
+	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
 	if s.Audit.HasSubscribers() {
 		result := response.GetResult()
 		s.Audit.Record(&apiv1.AuditEvent{
@@ -103,6 +147,10 @@ func describeUpdate(update *apiv1.Update) string {
 		return fmt.Sprintf("set draining=%t %.128s", body.SetDraining.GetValue(), body.SetDraining.GetName())
 	case *apiv1.Update_SetSigningKeys:
 		return fmt.Sprintf("set signing keys %.128s", body.SetSigningKeys.GetController())
+	case *apiv1.Update_SetProviderKeys:
+		return fmt.Sprintf("set provider keys %.128s", body.SetProviderKeys.GetProvider())
+	case *apiv1.Update_SetMappedRole:
+		return fmt.Sprintf("set mapped role id=%d", body.SetMappedRole.GetIdentityId())
 	default:
 		return "enroll"
 	}
@@ -120,13 +168,20 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction)
+	contentHash, err := hashContent(request.Transaction)
+	if err != nil {
+		return nil, err
+	}
+	return s.commitContentAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
 }
 
 func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
 	snapshot, err := s.authorizeRead(ctx, request.MinIndex, false)
 	if err != nil {
 		return nil, err
+	}
+	if conflict := checkExpectedEpoch(request.Transaction.ExpectedIndex, snapshot.Index()); conflict != nil {
+		return nil, conflict.WithIndex(snapshot.Index())
 	}
 	request.Transaction.TimeMs = s.readState().status.ClusterTime.UnixMilli()
 	result, err := snapshot.DryRun(request.Transaction)
@@ -147,19 +202,23 @@ func (s *Server) ResolveRequest(ctx context.Context, request *apiv1.ResolveReque
 	if err != nil {
 		return nil, err
 	}
-	written, applied, err := s.Node.LookupWrite(ctx, scopedID)
+	age := consensus.UnknownAge
+	if request.AgeMs != nil && *request.AgeMs >= 0 && *request.AgeMs < math.MaxInt32 {
+		age = time.Duration(*request.AgeMs) * time.Millisecond
+	}
+	resolution, err := s.Node.LookupWrite(ctx, scopedID, age)
 	if failure := apierror.ToProto(err); failure != nil {
 		if !apicodec.IsCommittedOutcome(err) {
 			return nil, err
 		}
 		return &apiv1.ResolveRequestResponse{Index: failure.Index, Error: failure}, nil
 	}
-	return &apiv1.ResolveRequestResponse{Applied: applied, Index: written.Index}, nil
+	return &apiv1.ResolveRequestResponse{Applied: resolution.Applied, Index: resolution.Index, UnknownReason: resolution.UnknownReason}, nil
 }
 
 // Block implements ConfigService.
 func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
-	admin, err := s.authorizeAdmin(ctx, lease.Block)
+	admin, err := s.authorizeOperator(ctx, lease.Block)
 	if err != nil {
 		return nil, err
 	}
@@ -170,10 +229,10 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	if !found {
 		return nil, newNotFound(apiv1.Kind_KIND_IDENTITY, request.Identity)
 	}
-	if identity.ID == admin.ID {
-		return nil, apierror.New(apierror.InvalidArgument, "admin %q cannot block itself", admin.Name)
+	if s.Store.Current().IsSameSubject(identity.ID, admin.ID) {
+		return nil, apierror.New(apierror.InvalidArgument, "identity %q cannot block itself", admin.Name)
 	}
-	response, err := s.Blocks.Block(ctx, identity)
+	response, err := s.Blocks.Block(ctx, admin.actor, identity)
 	s.Audit.Record(&apiv1.AuditEvent{
 		Type: audit.TypeBlock, Actor: admin.Name, Target: identity.Name, Index: response.GetIndex(),
 		Detail: fmt.Sprintf("committed=%t", response.GetCommitted()),
@@ -181,11 +240,9 @@ func (s *Server) Block(ctx context.Context, request *apiv1.BlockRequest) (*apiv1
 	return response, err
 }
 
-// ShareBlocks implements BlockService.
+// ShareBlocks implements BlockService. A controller that is not ready answers too,
+// because a peer that starts with it must learn of its blocks.
 func (s *Server) ShareBlocks(_ context.Context, request *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
-	if err := s.readState().checkLease(lease.Block); err != nil {
-		return nil, err
-	}
 	return s.Blocks.Receive(request)
 }
 

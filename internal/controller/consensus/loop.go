@@ -97,6 +97,12 @@ func (n *Node) drainInputs() {
 }
 
 func (n *Node) performEffects(effects core.Effects) {
+	isLeader, commitIndex := n.core.Progress()
+	progress := commitIndex << 1
+	if isLeader {
+		progress++
+	}
+	n.progress.Store(progress)
 	record := n.core.LeaseRecord()
 	if record != n.loop.record {
 		n.loop.record = record
@@ -125,7 +131,7 @@ func (n *Node) performEffects(effects core.Effects) {
 	if effects.FetchFrom != 0 {
 		n.workers.Go(func() { n.fetchSnapshot(effects.FetchFrom, current.epochTag) })
 	}
-	if effects.QueryRouters && n.options.QueryRouterTime != nil {
+	if effects.QueryRouters {
 		go n.queryRouters()
 	}
 }

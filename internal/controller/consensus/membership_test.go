@@ -8,11 +8,13 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
+	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func TestMemberWithEmptyOrOldDiskRejoinsUnderNewRaftID(t *testing.T) {
@@ -53,20 +55,20 @@ func TestRouterWitnessKeepsOldDiskFromServing(t *testing.T) {
 
 	forged := heard.CloneVT()
 	forged.RaftId++
-	member.node().ObserveWitness(forged, nil)
-	member.node().ObserveWitness(heard, nil)
+	member.node().ObserveRouter(1, &wirev1.WitnessReport{GreatestCounter: forged})
+	member.node().ObserveRouter(1, &wirev1.WitnessReport{GreatestCounter: heard})
 	cluster.checkAcknowledged(member)
 
 	member.crash()
 	member.disk = oldDisk
 	member.start()
-	member.node().ObserveWitness(heard, nil)
+	member.node().ObserveRouter(1, &wirev1.WitnessReport{GreatestCounter: heard})
 	waitUntil(t, "the member gives up its Raft ID", func() bool { return member.node().Status().Members[0].Role == "joining" })
 	requireError(t, member.checkLogin(), apierror.NotReady)
-	_, err := member.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"))
+	_, err := member.node().Write(t.Context(), "refused", encodeIdentity(t, "refused"), 0)
 	requireError(t, err, apierror.NoQuorum)
 
-	_, err = member.node().Recover(t.Context(), []string{"c1"}, false)
+	_, err = member.node().Recover(t.Context(), RecoveryOptions{Survivors: []string{"c1"}})
 	requireNoError(t, err)
 	requireNoError(t, member.checkLogin())
 }
@@ -118,11 +120,13 @@ func TestPeerConnectionNeedsCommittedKeys(t *testing.T) {
 	} {
 		secured, err := wire.DialTLS(t.Context(), wire.TCP{}, server.object.Address, testCase.credentials.ClientTLS(wire.ProtocolPeer, pki.RoleController))
 		requireNoError(t, err)
-		conn := wire.NewConn(secured, wire.Limits{MaxQueueSize: 1 << 10})
-		requireNoError(t, conn.SendMessage(&peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT}))
+		hello, err := transport.AppendMessage(nil, &peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT})
+		requireNoError(t, err)
+		_, err = secured.Write(hello)
+		requireNoError(t, err)
 		if _, err := replica.VerifySnapshot(secured); (err == nil) != testCase.expectedSnapshot {
 			t.Errorf("%s: error = %v, expected a snapshot: %t", testCase.name, err, testCase.expectedSnapshot)
 		}
-		conn.Close()
+		_ = secured.NetConn().Close()
 	}
 }

@@ -34,13 +34,17 @@ import (
 
 // The types are documented where they are defined.
 type (
-	StateMachine   = replica.StateMachine
-	Status         = core.Status
-	MemberStatus   = core.MemberStatus
-	Role           = core.Role
-	RecoveryReport = core.RecoveryReport
-	AdoptedWrite   = core.AdoptedWrite
+	StateMachine    = replica.StateMachine
+	Status          = core.Status
+	MemberStatus    = core.MemberStatus
+	Role            = core.Role
+	RecoveryReport  = core.RecoveryReport
+	RecoveryOptions = core.RecoveryOptions
+	AdoptedWrite    = core.AdoptedWrite
 )
+
+// GetEpochNumber returns the cluster epoch in which index was assigned.
+func GetEpochNumber(index uint64) uint64 { return core.GetEpochNumber(index) }
 
 // ErrFenced is in the error of a controller that a forced recovery excluded.
 var ErrFenced = core.ErrFenced
@@ -63,8 +67,8 @@ type Options struct {
 	AdvertiseAddress string
 	// StateMachine is empty.
 	StateMachine StateMachine
-	// QueryRouterTime asks routers for cluster time, round trip included. It may be nil.
-	QueryRouterTime func(context.Context) (time.Time, bool)
+	// QueryRouters asks routers for a report. It may be nil.
+	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
 	MinCheckpointSize int
 	Network           wire.Network
@@ -88,7 +92,9 @@ type Node struct {
 	batches     chan *peerv1.LogBatch
 	loop        loopState
 
-	view          atomic.Pointer[view]
+	view atomic.Pointer[view]
+	// progress is the commit index shifted left by one, plus 1 if the member leads.
+	progress      atomic.Uint64
 	signedCounter atomic.Pointer[wirev1.DiskCounter]
 	served        atomic.Pointer[servedIndex]
 
@@ -196,6 +202,13 @@ func (n *Node) SetCredentials(credentials *pki.Credentials) { n.transport.SetCre
 
 // Lease returns the input of lease.Check.
 func (n *Node) Lease() *lease.Lease { return n.lease }
+
+// ReadProgress returns whether this member leads, and the greatest index that it knows to be committed.
+// A leader publishes that index before it tells any follower. It takes no lock and does not allocate.
+func (n *Node) ReadProgress() (isLeader bool, commitIndex uint64) {
+	progress := n.progress.Load()
+	return progress&1 == 1, progress >> 1
+}
 
 // Done is closed once the node has stopped, by Close or by a failure.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }

@@ -122,7 +122,13 @@ func (e emitter) emitCluster(status *apiv1.ClusterStatus) {
 	if status.Lease.AgeMs >= 0 {
 		e.emit("lease_age_seconds", "Time since the controller proved its state current. Absent if unknown.", float64(status.Lease.AgeMs)/1000, nil)
 	}
+	if status.ClusterTimeMs != 0 {
+		e.emit("cluster_time_offset_seconds", "Cluster time minus the median wall clock of the controllers. Absent if unknown.", float64(status.ClusterTimeOffsetMs)/1000, nil)
+	}
 	for _, member := range status.Members {
+		if member.Suspension != "" && member.Name == status.Controller {
+			e.emit("suspended", "1 while the controller takes no part in Raft. Otherwise absent.", 1, prometheus.Labels{"reason": member.Suspension})
+		}
 		e.emitFlag("member_reachable", "1 if the controller hears the member.", member.Reachable, prometheus.Labels{"member": member.Name, "region": member.Region})
 		if member.Name == status.Controller {
 			e.emitFlag("ready", "1 if the controller serves requests.", member.Ready, nil)
@@ -160,6 +166,10 @@ func (e emitter) emitNetwork(snapshot *store.Snapshot, network *gateway.Gateway)
 			label := strings.ToLower(strings.TrimPrefix(name, "KIND_"))
 			e.emit("objects", "Configuration objects by kind.", float64(snapshot.Count(kind)), prometheus.Labels{"kind": label})
 		}
+	}
+	for provider := range snapshot.OIDCProviders() {
+		e.emit("oidc_unknown_key_refusals_total", "ID tokens of enrolled staff that no committed key verified, since a provider last changed.",
+			float64(snapshot.ReadKeyRefusals(provider.Name).Count), prometheus.Labels{"provider": provider.Name})
 	}
 	onlineRouters, upLinks := 0, 0
 	for _, router := range network.ListRouters() {

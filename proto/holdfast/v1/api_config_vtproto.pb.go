@@ -64,6 +64,10 @@ func (m *ResolveRequestRequest) CloneVT() *ResolveRequestRequest {
 	}
 	r := new(ResolveRequestRequest)
 	r.RequestId = m.RequestId
+	if rhs := m.AgeMs; rhs != nil {
+		tmpVal := *rhs
+		r.AgeMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -83,6 +87,7 @@ func (m *ResolveRequestResponse) CloneVT() *ResolveRequestResponse {
 	r.Applied = m.Applied
 	r.Index = m.Index
 	r.Error = m.Error.CloneVT()
+	r.UnknownReason = m.UnknownReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +239,7 @@ func (m *EnrollmentGrant) CloneVT() *EnrollmentGrant {
 	}
 	r := new(EnrollmentGrant)
 	r.OidcProvider = m.OidcProvider
+	r.OidcClient = m.OidcClient.CloneVT()
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +364,7 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 	r := new(BlockResponse)
 	r.Committed = m.Committed
 	r.Index = m.Index
+	r.RegionDurable = m.RegionDurable
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -367,6 +374,11 @@ func (m *BlockResponse) CloneVT() *BlockResponse {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Unsaved = tmpContainer
+	}
+	if rhs := m.Identities; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Identities = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -441,6 +453,9 @@ func (this *ResolveRequestRequest) EqualVT(that *ResolveRequestRequest) bool {
 	if this.RequestId != that.RequestId {
 		return false
 	}
+	if p, q := this.AgeMs, that.AgeMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -464,6 +479,9 @@ func (this *ResolveRequestResponse) EqualVT(that *ResolveRequestResponse) bool {
 		return false
 	}
 	if !this.Error.EqualVT(that.Error) {
+		return false
+	}
+	if this.UnknownReason != that.UnknownReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -731,6 +749,9 @@ func (this *EnrollmentGrant) EqualVT(that *EnrollmentGrant) bool {
 	if this.OidcProvider != that.OidcProvider {
 		return false
 	}
+	if !this.OidcClient.EqualVT(that.OidcClient) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -890,6 +911,18 @@ func (this *BlockResponse) EqualVT(that *BlockResponse) bool {
 	}
 	for i, vx := range this.Unsaved {
 		vy := that.Unsaved[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RegionDurable != that.RegionDurable {
+		return false
+	}
+	if len(this.Identities) != len(that.Identities) {
+		return false
+	}
+	for i, vx := range this.Identities {
+		vy := that.Identities[i]
 		if vx != vy {
 			return false
 		}
@@ -1057,6 +1090,11 @@ func (m *ResolveRequestRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AgeMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -1096,6 +1134,13 @@ func (m *ResolveRequestResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnknownReason) > 0 {
+		i -= len(m.UnknownReason)
+		copy(dAtA[i:], m.UnknownReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnknownReason)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
@@ -1491,6 +1536,16 @@ func (m *EnrollmentGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OidcClient != nil {
+		size, err := m.OidcClient.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.OidcProvider) > 0 {
 		i -= len(m.OidcProvider)
 		copy(dAtA[i:], m.OidcProvider)
@@ -1791,6 +1846,25 @@ func (m *BlockResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Identities) > 0 {
+		for iNdEx := len(m.Identities) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Identities[iNdEx])
+			copy(dAtA[i:], m.Identities[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Identities[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.RegionDurable {
+		i--
+		if m.RegionDurable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Unsaved) > 0 {
 		for iNdEx := len(m.Unsaved) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unsaved[iNdEx])
@@ -1881,6 +1955,9 @@ func (m *ResolveRequestRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AgeMs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1899,6 +1976,10 @@ func (m *ResolveRequestResponse) SizeVT() (n int) {
 	}
 	if m.Error != nil {
 		l = m.Error.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UnknownReason)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2078,6 +2159,10 @@ func (m *EnrollmentGrant) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OidcClient != nil {
+		l = m.OidcClient.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2193,6 +2278,15 @@ func (m *BlockResponse) SizeVT() (n int) {
 	}
 	if len(m.Unsaved) > 0 {
 		for _, s := range m.Unsaved {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RegionDurable {
+		n += 2
+	}
+	if len(m.Identities) > 0 {
+		for _, s := range m.Identities {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2570,6 +2664,26 @@ func (m *ResolveRequestRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2703,6 +2817,38 @@ func (m *ResolveRequestResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 			if err := m.Error.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnknownReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3682,6 +3828,42 @@ func (m *EnrollmentGrant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OidcProvider = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OidcClient", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OidcClient == nil {
+				m.OidcClient = &OidcClient{}
+			}
+			if err := m.OidcClient.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4435,6 +4617,58 @@ func (m *BlockResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Unsaved = append(m.Unsaved, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionDurable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RegionDurable = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identities", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Identities = append(m.Identities, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -44,7 +44,7 @@ type RouterMessage struct {
 	//	*RouterMessage_Bind
 	//	*RouterMessage_Revalidate
 	//	*RouterMessage_Renew
-	//	*RouterMessage_Time
+	//	*RouterMessage_Witness
 	//	*RouterMessage_Tickets
 	//	*RouterMessage_Routes
 	//	*RouterMessage_Circuits
@@ -192,10 +192,10 @@ func (x *RouterMessage) GetRenew() *RenewRequest {
 	return nil
 }
 
-func (x *RouterMessage) GetTime() *TimeReply {
+func (x *RouterMessage) GetWitness() *WitnessReport {
 	if x != nil {
-		if x, ok := x.Body.(*RouterMessage_Time); ok {
-			return x.Time
+		if x, ok := x.Body.(*RouterMessage_Witness); ok {
+			return x.Witness
 		}
 	}
 	return nil
@@ -317,8 +317,8 @@ type RouterMessage_Renew struct {
 	Renew *RenewRequest `protobuf:"bytes,15,opt,name=renew,proto3,oneof"`
 }
 
-type RouterMessage_Time struct {
-	Time *TimeReply `protobuf:"bytes,16,opt,name=time,proto3,oneof"`
+type RouterMessage_Witness struct {
+	Witness *WitnessReport `protobuf:"bytes,16,opt,name=witness,proto3,oneof"`
 }
 
 type RouterMessage_Tickets struct {
@@ -373,7 +373,7 @@ func (*RouterMessage_Revalidate) isRouterMessage_Body() {}
 
 func (*RouterMessage_Renew) isRouterMessage_Body() {}
 
-func (*RouterMessage_Time) isRouterMessage_Body() {}
+func (*RouterMessage_Witness) isRouterMessage_Body() {}
 
 func (*RouterMessage_Tickets) isRouterMessage_Body() {}
 
@@ -406,7 +406,7 @@ type ControllerMessage struct {
 	//	*ControllerMessage_Bind
 	//	*ControllerMessage_Revalidate
 	//	*ControllerMessage_Renew
-	//	*ControllerMessage_Time
+	//	*ControllerMessage_Witness
 	//	*ControllerMessage_Tickets
 	//	*ControllerMessage_Routes
 	//	*ControllerMessage_Circuits
@@ -553,10 +553,10 @@ func (x *ControllerMessage) GetRenew() *RenewReply {
 	return nil
 }
 
-func (x *ControllerMessage) GetTime() *TimeRequest {
+func (x *ControllerMessage) GetWitness() *WitnessRequest {
 	if x != nil {
-		if x, ok := x.Body.(*ControllerMessage_Time); ok {
-			return x.Time
+		if x, ok := x.Body.(*ControllerMessage_Witness); ok {
+			return x.Witness
 		}
 	}
 	return nil
@@ -669,8 +669,8 @@ type ControllerMessage_Renew struct {
 	Renew *RenewReply `protobuf:"bytes,15,opt,name=renew,proto3,oneof"`
 }
 
-type ControllerMessage_Time struct {
-	Time *TimeRequest `protobuf:"bytes,16,opt,name=time,proto3,oneof"`
+type ControllerMessage_Witness struct {
+	Witness *WitnessRequest `protobuf:"bytes,16,opt,name=witness,proto3,oneof"`
 }
 
 type ControllerMessage_Tickets struct {
@@ -723,7 +723,7 @@ func (*ControllerMessage_Revalidate) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Renew) isControllerMessage_Body() {}
 
-func (*ControllerMessage_Time) isControllerMessage_Body() {}
+func (*ControllerMessage_Witness) isControllerMessage_Body() {}
 
 func (*ControllerMessage_Tickets) isControllerMessage_Body() {}
 
@@ -747,10 +747,8 @@ type Hello struct {
 	// Random for each start of the router process.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Where links and devices reach the router.
-	Address      string        `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	ClusterEpoch *ClusterEpoch `protobuf:"bytes,3,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
-	// The greatest counter that the router has heard from this controller.
-	DiskCounter *DiskCounter `protobuf:"bytes,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
+	Address string         `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Witness *WitnessReport `protobuf:"bytes,5,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The router's release.
 	Version string `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`
 	// The index up to which the router has heard Changes. The first ready Status covers the rest.
@@ -803,16 +801,9 @@ func (x *Hello) GetAddress() string {
 	return ""
 }
 
-func (x *Hello) GetClusterEpoch() *ClusterEpoch {
+func (x *Hello) GetWitness() *WitnessReport {
 	if x != nil {
-		return x.ClusterEpoch
-	}
-	return nil
-}
-
-func (x *Hello) GetDiskCounter() *DiskCounter {
-	if x != nil {
-		return x.DiskCounter
+		return x.Witness
 	}
 	return nil
 }
@@ -4646,109 +4637,11 @@ func (x *RenewReply) GetRoots() [][]byte {
 	return nil
 }
 
-// TimeRequest asks a router to witness cluster time after a machine reboot.
-type TimeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeRequest) Reset() {
-	*x = TimeRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeRequest) ProtoMessage() {}
-
-func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
-func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
-}
-
-func (x *TimeRequest) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-type TimeReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// 0 if the router has no estimate.
-	TimeMs        int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeReply) Reset() {
-	*x = TimeReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeReply) ProtoMessage() {}
-
-func (x *TimeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeReply.ProtoReflect.Descriptor instead.
-func (*TimeReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
-}
-
-func (x *TimeReply) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-func (x *TimeReply) GetTimeMs() int64 {
-	if x != nil {
-		return x.TimeMs
-	}
-	return 0
-}
-
 var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x80\t\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x8a\t\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -4763,8 +4656,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\x0e \x01(\v2#.holdfast.wire.v1.RevalidateRequestH\x00R\n" +
 	"revalidate\x126\n" +
-	"\x05renew\x18\x0f \x01(\v2\x1e.holdfast.wire.v1.RenewRequestH\x00R\x05renew\x121\n" +
-	"\x04time\x18\x10 \x01(\v2\x1b.holdfast.wire.v1.TimeReplyH\x00R\x04time\x12;\n" +
+	"\x05renew\x18\x0f \x01(\v2\x1e.holdfast.wire.v1.RenewRequestH\x00R\x05renew\x12;\n" +
+	"\awitness\x18\x10 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportH\x00R\awitness\x12;\n" +
 	"\atickets\x18\x1e \x01(\v2\x1f.holdfast.wire.v1.TicketRequestH\x00R\atickets\x128\n" +
 	"\x06routes\x18\x1f \x01(\v2\x1e.holdfast.wire.v1.RouteRequestH\x00R\x06routes\x12=\n" +
 	"\bcircuits\x18  \x01(\v2\x1f.holdfast.wire.v1.CircuitReportH\x00R\bcircuits\x12<\n" +
@@ -4774,7 +4667,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\adevices\x18$ \x01(\v2\x1e.holdfast.wire.v1.DeviceReportH\x00R\adevices\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocksB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\x9d\b\n" +
+	"\x10\x0e\"\xa6\b\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -4789,8 +4682,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"revalidate\x18\x0e \x01(\v2!.holdfast.wire.v1.RevalidateReplyH\x00R\n" +
 	"revalidate\x124\n" +
-	"\x05renew\x18\x0f \x01(\v2\x1c.holdfast.wire.v1.RenewReplyH\x00R\x05renew\x123\n" +
-	"\x04time\x18\x10 \x01(\v2\x1d.holdfast.wire.v1.TimeRequestH\x00R\x04time\x129\n" +
+	"\x05renew\x18\x0f \x01(\v2\x1c.holdfast.wire.v1.RenewReplyH\x00R\x05renew\x12<\n" +
+	"\awitness\x18\x10 \x01(\v2 .holdfast.wire.v1.WitnessRequestH\x00R\awitness\x129\n" +
 	"\atickets\x18\x1e \x01(\v2\x1d.holdfast.wire.v1.TicketReplyH\x00R\atickets\x126\n" +
 	"\x06routes\x18\x1f \x01(\v2\x1c.holdfast.wire.v1.RouteReplyH\x00R\x06routes\x12<\n" +
 	"\bcircuits\x18  \x01(\v2\x1e.holdfast.wire.v1.CircuitReplyH\x00R\bcircuits\x12:\n" +
@@ -4799,14 +4692,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x04path\x18# \x01(\v2\x1b.holdfast.wire.v1.PathReplyH\x00R\x04path\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocksB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\x89\x02\n" +
+	"\x10\x0e\"\xc9\x01\n" +
 	"\x05Hello\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12C\n" +
-	"\rcluster_epoch\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x12@\n" +
-	"\fdisk_counter\x18\x04 \x01(\v2\x1d.holdfast.wire.v1.DiskCounterR\vdiskCounter\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
+	"\awitness\x18\x05 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportR\awitness\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12#\n" +
-	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndex\"i\n" +
+	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"i\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x14\n" +
@@ -5126,12 +5018,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\fR\x05roots\"#\n" +
-	"\vTimeRequest\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\":\n" +
-	"\tTimeReply\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x05roots\x18\x02 \x03(\fR\x05rootsBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_control_proto_rawDescOnce sync.Once
@@ -5145,7 +5032,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_control_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouterMessage)(nil),     // 0: holdfast.wire.v1.RouterMessage
 	(*ControllerMessage)(nil), // 1: holdfast.wire.v1.ControllerMessage
@@ -5202,12 +5089,12 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RevalidateReply)(nil),   // 52: holdfast.wire.v1.RevalidateReply
 	(*RenewRequest)(nil),      // 53: holdfast.wire.v1.RenewRequest
 	(*RenewReply)(nil),        // 54: holdfast.wire.v1.RenewReply
-	(*TimeRequest)(nil),       // 55: holdfast.wire.v1.TimeRequest
-	(*TimeReply)(nil),         // 56: holdfast.wire.v1.TimeReply
-	(*v1.Error)(nil),          // 57: holdfast.v1.Error
-	(*ClusterEpoch)(nil),      // 58: holdfast.wire.v1.ClusterEpoch
+	(*WitnessReport)(nil),     // 55: holdfast.wire.v1.WitnessReport
+	(*v1.Error)(nil),          // 56: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 57: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 58: holdfast.wire.v1.Beacon
 	(*DiskCounter)(nil),       // 59: holdfast.wire.v1.DiskCounter
-	(*Beacon)(nil),            // 60: holdfast.wire.v1.Beacon
+	(*ClusterEpoch)(nil),      // 60: holdfast.wire.v1.ClusterEpoch
 	(*CertifiedKeySet)(nil),   // 61: holdfast.wire.v1.CertifiedKeySet
 	(*Signed)(nil),            // 62: holdfast.wire.v1.Signed
 	(*Ticket)(nil),            // 63: holdfast.wire.v1.Ticket
@@ -5227,7 +5114,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	43, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
 	51, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
 	53, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	56, // 10: holdfast.wire.v1.RouterMessage.time:type_name -> holdfast.wire.v1.TimeReply
+	55, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
 	36, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
 	38, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
 	48, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
@@ -5236,7 +5123,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	40, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	18, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	8,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	57, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	56, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	4,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	10, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
 	50, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
@@ -5246,7 +5133,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	44, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
 	52, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
 	54, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	55, // 29: holdfast.wire.v1.ControllerMessage.time:type_name -> holdfast.wire.v1.TimeRequest
+	57, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
 	37, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
 	39, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
 	49, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
@@ -5254,61 +5141,60 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	29, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
 	41, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	8,  // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	58, // 37: holdfast.wire.v1.Hello.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	59, // 38: holdfast.wire.v1.Hello.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	60, // 39: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	59, // 40: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	58, // 41: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	5,  // 42: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	6,  // 43: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	7,  // 44: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	42, // 45: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	9,  // 46: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	11, // 47: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	12, // 48: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	13, // 49: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	15, // 50: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	17, // 51: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	19, // 52: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	20, // 53: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	60, // 54: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	31, // 55: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	61, // 56: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	23, // 57: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	25, // 58: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	20, // 59: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	27, // 60: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	23, // 61: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	57, // 62: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	62, // 63: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	61, // 64: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	20, // 65: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	33, // 66: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	20, // 67: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	23, // 68: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	63, // 69: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	64, // 70: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	63, // 71: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	64, // 72: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	65, // 73: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	42, // 74: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	64, // 75: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	20, // 76: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	66, // 77: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	20, // 78: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	45, // 79: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	46, // 80: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	67, // 81: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	46, // 82: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	47, // 83: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	50, // 84: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	45, // 85: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	20, // 86: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	55, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	58, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	59, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	60, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	5,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	6,  // 42: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	7,  // 43: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	42, // 44: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	9,  // 45: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	11, // 46: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	12, // 47: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	13, // 48: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	15, // 49: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	17, // 50: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	19, // 51: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	20, // 52: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	58, // 53: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	31, // 54: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	61, // 55: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	23, // 56: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	25, // 57: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	20, // 58: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	27, // 59: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	23, // 60: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	56, // 61: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	62, // 62: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	61, // 63: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	20, // 64: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	33, // 65: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	20, // 66: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	23, // 67: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	63, // 68: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	64, // 69: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	63, // 70: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	64, // 71: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	65, // 72: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	42, // 73: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	64, // 74: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	20, // 75: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	66, // 76: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	20, // 77: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	45, // 78: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	46, // 79: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	67, // 80: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	46, // 81: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	47, // 82: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	50, // 83: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	45, // 84: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	20, // 85: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5329,7 +5215,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*RouterMessage_Bind)(nil),
 		(*RouterMessage_Revalidate)(nil),
 		(*RouterMessage_Renew)(nil),
-		(*RouterMessage_Time)(nil),
+		(*RouterMessage_Witness)(nil),
 		(*RouterMessage_Tickets)(nil),
 		(*RouterMessage_Routes)(nil),
 		(*RouterMessage_Circuits)(nil),
@@ -5350,7 +5236,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		(*ControllerMessage_Bind)(nil),
 		(*ControllerMessage_Revalidate)(nil),
 		(*ControllerMessage_Renew)(nil),
-		(*ControllerMessage_Time)(nil),
+		(*ControllerMessage_Witness)(nil),
 		(*ControllerMessage_Tickets)(nil),
 		(*ControllerMessage_Routes)(nil),
 		(*ControllerMessage_Circuits)(nil),
@@ -5365,7 +5251,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
