@@ -7,8 +7,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/liveness"
 )
 
-// lossRoundTrips is how long after a retransmission the kernel's view of the queue is used.
-const lossRoundTrips = 4
+const (
+	// recoveryRoundTrips is how long after a retransmission the kernel's view of the queue is used.
+	recoveryRoundTrips = 4
+	// lossyRoundTrips is how long after a random loss the hop accepts lossyTargetFactor
+	// times the queue. TCP then delivers in bursts, and idles between them with less.
+	lossyRoundTrips   = 32
+	lossyTargetFactor = 6
+)
 
 // delaySample is an answered probe.
 type delaySample struct {
@@ -48,15 +54,15 @@ type kernelState struct {
 // delayMeter splits a probe's round trip into the distance and the two directions' queues.
 type delayMeter struct {
 	latency liveness.Estimator
-	// lastRoundTrip is the last sample's.
-	lastRoundTrip time.Duration
 	// baseRoundTrip is the least round trip, or 0 if none is known.
 	baseRoundTrip time.Duration
 	// baseTransitUs is a probe's arrival on the peer's clock minus its departure, with no queue.
 	baseTransitUs uint32
-	// retransmissionCount is the kernel's last one, which last changed at retransmittedAt.
-	retransmissionCount uint32
-	retransmittedAt     clock.Instant
+	// kernel is the last state that excludeRecovery got, at kernelReadAt.
+	kernel       kernelState
+	kernelReadAt clock.Instant
+	// recoveringUntil follows every retransmission, and lossyUntil one that no queue explains.
+	recoveringUntil, lossyUntil clock.Instant
 }
 
 func (m *delayMeter) measure(sample *delaySample) queueDelays {
@@ -73,20 +79,29 @@ func (m *delayMeter) measure(sample *delaySample) queueDelays {
 	}
 	m.baseTransitUs = transitUs - uint32(forward.Microseconds())
 	m.latency.Observe(roundTrip)
-	m.lastRoundTrip = roundTrip
 	return queueDelays{forward: forward, reverse: total - forward}
 }
 
 // excludeRecovery returns delays without the wait for TCP's retransmissions, which is no queue.
 func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, kernel kernelState, limit int) queueDelays {
-	if kernel.retransmissionCount != m.retransmissionCount {
-		m.retransmissionCount = kernel.retransmissionCount
-		m.retransmittedAt = sample.answeredAt
-	}
+	now := sample.answeredAt
 	roundTrip := m.latency.Smoothed()
-	if m.retransmissionCount != 0 && sample.answeredAt.Sub(m.retransmittedAt) <= lossRoundTrips*roundTrip {
-		unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(limit))
-		delays.lowerTo(queueDelays{forward: kernel.queueDelay + unsentDelay})
+	if kernel.retransmissionCount != m.kernel.retransmissionCount {
+		m.recoveringUntil = now.Add(recoveryRoundTrips * roundTrip)
+		// A queue that overflows is long. A loss beside a short one is the line's own.
+		if max(kernel.queueDelay, m.kernel.queueDelay) < minTargetDelay && now.Sub(m.kernelReadAt) < 2*roundTrip {
+			m.lossyUntil = now.Add(lossyRoundTrips * roundTrip)
+		}
 	}
+	m.kernel = kernel
+	m.kernelReadAt = now
+	if kernel.retransmissionCount == 0 || now >= m.recoveringUntil {
+		return delays
+	}
+	forward := kernel.queueDelay + time.Duration(float64(roundTrip)*float64(kernel.unsentSize)/float64(limit))
+	if now < m.lossyUntil {
+		forward /= lossyTargetFactor
+	}
+	delays.lowerTo(queueDelays{forward: forward})
 	return delays
 }

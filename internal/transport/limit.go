@@ -90,10 +90,20 @@ func (l *inFlightLimit) recordBlocked() { l.saturatedRounds = saturationRounds }
 
 func (l *inFlightLimit) isSaturated() bool { return l.saturatedRounds > 0 }
 
+func (l *inFlightLimit) computeTargetDelay() time.Duration {
+	return max(minTargetDelay, l.baseRoundTrip/8)
+}
+
+// computeExpectedRoundTrip returns the mean round trip, without a queue that the limit no longer allows.
+func (l *inFlightLimit) computeExpectedRoundTrip() time.Duration {
+	allowedDelay := 2 * (l.computeTargetDelay() + l.foreign.forward + l.foreign.reverse)
+	return min(l.latency.Smoothed(), l.baseRoundTrip+allowedDelay)
+}
+
 // observe adjusts the limit. readKernel returns false where the kernel's state is not available.
 func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelState, bool)) {
 	delays := l.measure(sample)
-	target := max(minTargetDelay, l.baseRoundTrip/8)
+	target := l.computeTargetDelay()
 	if delays.forward+delays.reverse > target/4 {
 		if kernel, isAvailable := readKernel(); isAvailable {
 			delays = l.excludeRecovery(delays, sample, kernel, l.size)

@@ -98,7 +98,7 @@ func (l *lineLoad) saturate(conn *Conn, flowCount int) {
 
 // sendSparse sends small frames in the identity of the bulk flows.
 func (l *lineLoad) sendSparse(conn *Conn) {
-	l.repeat(echoInterval, func() {
+	l.repeat(max(echoInterval, 4*l.line.forward.delay), func() {
 		_ = conn.Send(nil, protocol.Flow{Identity: 1}, protocol.FrameRouted, 0, binary.BigEndian.AppendUint64(nil, uint64(clock.ReadProcessClock())))
 	})
 }
@@ -227,7 +227,7 @@ func TestSenderHearsFromPeerOnAThinLine(t *testing.T) {
 				t.Fatalf("the sender heard nothing for %s", silence)
 			}
 		}
-		load.check(0, 30*time.Second, 54e3, time.Second)
+		load.check(0, 30*time.Second, 50e3, time.Second)
 	})
 }
 

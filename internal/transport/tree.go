@@ -31,7 +31,7 @@ var (
 )
 
 // minBurstSize is the least that a tier may send ahead of its ratio.
-const minBurstSize = 16 << 10
+const minBurstSize = 4 << 10
 
 type level uint8
 

@@ -53,7 +53,7 @@ func (w *window) computeInterval() int {
 	if roundTrip := w.limit.latency.Smoothed(); w.limit.isSaturated() && roundTrip > 0 {
 		interval = min(interval, int(int64(w.limit.size)*int64(probePeriod)/int64(roundTrip)))
 	}
-	return min(max(interval, minProbeInterval), maxProbeInterval)
+	return min(max(interval-interval%minProbeInterval, minProbeInterval), maxProbeInterval)
 }
 
 // hasRoom reports whether size more bytes are within the limit.
@@ -84,9 +84,7 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	}
 	if w.limit.isSaturated() {
 		share := float64(w.sent-w.intervalStart) / (pacingGain * float64(w.limit.get(now)))
-		// After a cut of the limit, the mean round trip still includes the old queue.
-		roundTrip := min(w.limit.latency.Smoothed(), w.limit.lastRoundTrip*5/4)
-		w.pacedUntil = max(w.pacedUntil, now.Add(-probePeriod)).Add(time.Duration(share * float64(roundTrip)))
+		w.pacedUntil = max(w.pacedUntil, now.Add(-probePeriod)).Add(time.Duration(share * float64(w.limit.computeExpectedRoundTrip())))
 	}
 	w.intervalStart = w.sent
 	isQuiet := !w.limit.isSaturated() && w.inFlight() < min(w.limit.size/4, maxProbeInterval)
