@@ -116,16 +116,12 @@ func encodeListener(clusterID, service string, binding ids.Binding, handshakeKey
 	return append(encodeStatement(listenerDomain, clusterID, handshakeKey, uint64(binding), uint64(len(handshakeKey))), service...)
 }
 
-// SignHandshakeKey returns a device's proof that it holds handshakeKey, for as long as session is valid.
-func SignHandshakeKey(key ed25519.PrivateKey, clusterID, session string, handshakeKey []byte) []byte {
-	return ed25519.Sign(key, encodeHandshakeKey(clusterID, session, handshakeKey))
+// SignHandshake returns a device's proof that it made the handshake that transcript identifies.
+func SignHandshake(key ed25519.PrivateKey, clusterID string, transcript []byte) []byte {
+	return ed25519.Sign(key, encodeStatement(handshakeDomain, clusterID, transcript))
 }
 
-// VerifyHandshakeKey reports whether signature is publicKey's SignHandshakeKey.
-func VerifyHandshakeKey(publicKey ed25519.PublicKey, clusterID, session string, handshakeKey, signature []byte) bool {
-	return verifyStatement(publicKey, encodeHandshakeKey(clusterID, session, handshakeKey), signature)
-}
-
-func encodeHandshakeKey(clusterID, session string, handshakeKey []byte) []byte {
-	return append(encodeStatement(handshakeDomain, clusterID, handshakeKey, uint64(len(handshakeKey))), session...)
+// VerifyHandshake reports whether signature is publicKey's SignHandshake.
+func VerifyHandshake(publicKey ed25519.PublicKey, clusterID string, transcript, signature []byte) bool {
+	return verifyStatement(publicKey, encodeStatement(handshakeDomain, clusterID, transcript), signature)
 }

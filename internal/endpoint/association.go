@@ -1,0 +1,211 @@
+package endpoint
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// The backoff between an association's requests for a path.
+const (
+	minPathRequestDelay = 200 * time.Millisecond
+	maxPathRequestDelay = 4 * time.Second
+)
+
+type associationKey struct {
+	ingress     ids.Router
+	incarnation ids.Incarnation
+}
+
+func getAssociationKey(header *protocol.Header) associationKey {
+	return associationKey{header.Ingress(), header.Incarnation}
+}
+
+// association holds what a listener's circuits from one ingress share.
+type association struct {
+	associationKey
+	listener *Listener
+	// streams is keyed by circuit sequence. It includes ended streams.
+	streams map[uint64]*hostEnd
+	// paths leads from the listener's routers to the ingress, and is indexed like routes.
+	paths  [stream.MaxRouteCount]protocol.Path
+	routes stream.Routes
+
+	// pathRequestAt is the earliest time of the next request for a path, of which pathRequestCount were sent.
+	pathRequestAt    clock.Instant
+	pathRequestCount int
+	pathBackoff      liveness.Backoff
+
+	// expiresAt is when the streams are reset, unless the ingress is heard before.
+	expiresAt clock.Instant
+	audit     auditState
+	// timer fires by expiresAt and by audit.dueAt.
+	timer clock.Timer
+}
+
+// findAssociation returns the association of header, and creates it if necessary.
+func (l *Listener) findAssociation(now clock.Instant, header *protocol.Header) *association {
+	key := getAssociationKey(header)
+	found := l.associations[key]
+	if found == nil {
+		found = &association{associationKey: key, listener: l, streams: map[uint64]*hostEnd{}}
+		found.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}
+		found.timer.Fire = found.handleTimer
+		found.recordContact(now)
+		found.scheduleAudit(now)
+		l.associations[key] = found
+	}
+	return found
+}
+
+func (l *Listener) listAssociations() []*association {
+	return slices.SortedFunc(maps.Values(l.associations), func(a, b *association) int {
+		return cmp.Or(cmp.Compare(a.ingress, b.ingress), cmp.Compare(a.incarnation, b.incarnation))
+	})
+}
+
+// recordContact records that the ingress is alive, and reaches the listener.
+func (a *association) recordContact(now clock.Instant) {
+	a.expiresAt = now.Add(protocol.AuditTimeout)
+	a.pathBackoff.Reset()
+}
+
+// learnRoutes records the paths of an authentic frame, and returns the route on which it arrived.
+func (a *association) learnRoutes(now clock.Instant, header *protocol.Header, isNewest bool) stream.Route {
+	if isNewest {
+		a.recordContact(now)
+	}
+	if header.Alternate.Len() > 0 {
+		a.learnPath(now, header.Alternate.Reverse())
+	}
+	return a.learnPath(now, header.Path.Reverse())
+}
+
+// learnPath returns the route of a return path. A new path replaces the least promising one.
+func (a *association) learnPath(now clock.Instant, path protocol.Path) stream.Route {
+	index := slices.Index(a.paths[:], path)
+	if index < 0 {
+		index = slices.Index(a.paths[:], protocol.Path{})
+	}
+	if index < 0 {
+		index = int(a.routes.Rank()[stream.MaxRouteCount-1])
+	}
+	route := stream.Route(index)
+	if a.paths[route] != path {
+		a.paths[route] = path
+		a.routes.Forget(route)
+	}
+	if slices.Contains(a.listener.routers, path.Source()) {
+		a.routes.Announce(now, route)
+	}
+	return route
+}
+
+// learnRoute is learnPath for a route from the ingress. It reports whether the route is valid.
+func (a *association) learnRoute(now clock.Instant, route *wirev1.Route) (stream.Route, bool) {
+	path, err := protocol.NewPath(route.GetRouters()...)
+	if err != nil || path.Source() != a.ingress {
+		return 0, false
+	}
+	return a.learnPath(now, path.Reverse()), true
+}
+
+// applyRouters follows a change of the listener's routers.
+func (a *association) applyRouters(now clock.Instant) {
+	for index, path := range a.paths {
+		a.routes.SetUsable(stream.Route(index), path.Len() > 0 && slices.Contains(a.listener.routers, path.Source()))
+	}
+	a.pathRequestAt = 0
+	a.updateBusyStreams(now)
+}
+
+// updateBusyStreams lets the streams that await an answer react to a change of the routes.
+func (a *association) updateBusyStreams(now clock.Instant) {
+	for _, host := range listStreams(a.streams, func(host *hostEnd) bool { return host.timer.IsScheduled() }) {
+		host.update(now)
+	}
+}
+
+// send completes header and sends a frame on route. It asks for a path if route has failed.
+func (a *association) send(now clock.Instant, route stream.Route, flags protocol.Flags, header protocol.Header, body []byte) {
+	if a.routes.HasFailed(now, route) && a.routes.HasFailed(now, a.routes.Select(route, 0)) {
+		a.requestPath(now)
+	}
+	if a.paths[route].Len() == 0 {
+		return
+	}
+	header.Path = a.paths[route]
+	header.IsReturn = true
+	header.Incarnation = a.incarnation
+	header.Binding = a.listener.binding
+	a.listener.send(flags, &header, body)
+}
+
+// requestPath asks the listener's routers in turn for a path to the ingress.
+func (a *association) requestPath(now clock.Instant) {
+	l := a.listener
+	if now < a.pathRequestAt || len(l.routers) == 0 {
+		return
+	}
+	a.pathRequestAt = now.Add(a.pathBackoff.Next(l.endpoint.config.Random))
+	request := &wirev1.PathRequest{IngressId: uint32(a.ingress)}
+	for _, path := range a.paths {
+		for index := 1; index < path.Len()-1; index++ {
+			request.AvoidRouters = append(request.AvoidRouters, uint32(path.At(index)))
+		}
+	}
+	l.config.Output.RequestPath(l.routers[a.pathRequestCount%len(l.routers)], request)
+	a.pathRequestCount++
+}
+
+// HandlePathReply applies the answer to ListenerOutput.RequestPath.
+func (l *Listener) HandlePathReply(now clock.Instant, reply *wirev1.PathReply) {
+	routers := reply.GetRoute().GetRouters()
+	if len(routers) == 0 {
+		return
+	}
+	found := l.associations[associationKey{ids.Router(routers[0]), ids.Incarnation(reply.Incarnation)}]
+	if found == nil {
+		return
+	}
+	known := found.paths
+	route, isValid := found.learnRoute(now, reply.Route)
+	if !isValid || known == found.paths {
+		return
+	}
+	for other := range stream.Route(stream.MaxRouteCount) {
+		if other != route && !found.routes.IsHeardSince(other, now.Add(-minPathRequestDelay)) {
+			found.routes.RecordFailure(now, other)
+		}
+	}
+	found.updateBusyStreams(now)
+}
+
+// handleUnreachable applies a router's report that a return frame met a dead link.
+func (l *Listener) handleUnreachable(now clock.Instant, header *protocol.Header, body []byte) {
+	path, _, err := protocol.ParsePath(body)
+	if err != nil {
+		return
+	}
+	found := l.associations[associationKey{path.Destination(), header.Incarnation}]
+	if found == nil {
+		return
+	}
+	index := slices.Index(found.paths[:], path)
+	if index < 0 || found.routes.HasFailed(now, stream.Route(index)) {
+		return
+	}
+	found.routes.RecordFailure(now, stream.Route(index))
+	if found.routes.HasFailed(now, found.routes.Rank()[0]) {
+		found.requestPath(now)
+	}
+	found.updateBusyStreams(now)
+}

@@ -1,0 +1,160 @@
+package endpoint
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// auditRetryInterval is the wait for an audit's answer, which crosses each hop in the background class.
+const auditRetryInterval = protocol.AuditInterval / 4
+
+// auditState follows an association's audits, which find circuits that only one side still holds.
+type auditState struct {
+	dueAt clock.Instant
+	// unanswered holds the request IDs of the last audit's messages.
+	unanswered []uint64
+	// route carried the last audit.
+	route stream.Route
+	// retryCount counts the audits since the last one that was answered.
+	retryCount int
+}
+
+func (a *association) scheduleAudit(now clock.Instant) {
+	jitter := time.Duration(a.listener.endpoint.config.Random.Int64N(int64(auditRetryInterval)))
+	a.audit.dueAt = now.Add(protocol.AuditInterval - jitter)
+	a.audit.retryCount = 0
+	a.scheduleTimer()
+}
+
+func (a *association) scheduleTimer() {
+	a.listener.endpoint.config.Timers.Schedule(&a.timer, min(a.audit.dueAt, a.expiresAt))
+}
+
+func (a *association) handleTimer(now clock.Instant) {
+	l := a.listener
+	if now >= a.expiresAt {
+		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
+		for _, host := range listStreams(a.streams, func(*hostEnd) bool { return true }) {
+			host.leaveCircuit()
+			host.Fail(now, cause)
+		}
+	}
+	if len(a.streams) == 0 || l.isClosed {
+		delete(l.associations, a.associationKey)
+		return
+	}
+	if now >= a.audit.dueAt {
+		a.sendAudit(now)
+	}
+	a.scheduleTimer()
+}
+
+// sendAudit lists the open streams' circuits, on another route than the last time.
+func (a *association) sendAudit(now clock.Instant) {
+	open := listStreams(a.streams, func(host *hostEnd) bool { return !host.HasEnded() })
+	a.audit.unanswered = nil
+	if len(open) == 0 {
+		a.scheduleAudit(now)
+		return
+	}
+	if a.audit.retryCount > 1 {
+		a.requestPath(now)
+	}
+	a.audit.route = a.routes.Select(a.audit.route, a.audit.retryCount/2)
+	a.audit.dueAt = now.Add(auditRetryInterval)
+	a.audit.retryCount++
+	for chunk := range slices.Chunk(open, protocol.MaxAuditSize) {
+		audit := &wirev1.Audit{Circuits: make([]*wirev1.AuditedCircuit, len(chunk))}
+		for index, host := range chunk {
+			audit.Circuits[index] = &wirev1.AuditedCircuit{
+				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
+			}
+		}
+		a.listener.lastRequestID++
+		a.audit.unanswered = append(a.audit.unanswered, a.listener.lastRequestID)
+		message := &wirev1.CircuitMessage{RequestId: a.listener.lastRequestID, Body: &wirev1.CircuitMessage_Audit{Audit: audit}}
+		a.send(now, a.audit.route, protocol.FlagBackground, protocol.Header{Kind: protocol.KindMessage}, encodeMessage(message))
+	}
+}
+
+// handleAuditReply also accepts a late answer, since a circuit that the ingress has lost never returns.
+func (a *association) handleAuditReply(now clock.Instant, requestID uint64, reply *wirev1.AuditReply) {
+	a.recordContact(now)
+	for _, route := range reply.Routes[:min(len(reply.Routes), 2)] {
+		a.learnRoute(now, route)
+	}
+	if index := slices.Index(a.audit.unanswered, requestID); index >= 0 {
+		if a.audit.unanswered = slices.Delete(a.audit.unanswered, index, index+1); len(a.audit.unanswered) == 0 {
+			a.scheduleAudit(now)
+		}
+	}
+	a.closeCircuits(now, reply.UnknownSequences, errUnknownCircuit, protocol.ResumeTimeout)
+}
+
+func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
+	for _, sequence := range sequences {
+		if host := a.streams[sequence]; host != nil {
+			host.closeCircuit(now, cause, resumeWithin)
+		}
+	}
+}
+
+func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, body []byte) {
+	message := &wirev1.CircuitMessage{}
+	if message.UnmarshalVT(body) != nil {
+		return
+	}
+	if message.GetProbe() != nil || (message.GetClosed() != nil && message.RequestId != 0) {
+		acknowledgment := &wirev1.CircuitMessage_Acknowledgment{Acknowledgment: &wirev1.Acknowledgment{}}
+		l.answerMessage(header, protocol.FlagUrgent, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: acknowledgment})
+	}
+	found := l.associations[getAssociationKey(header)]
+	if found == nil {
+		return
+	}
+	switch content := message.Body.(type) {
+	case *wirev1.CircuitMessage_AuditReply:
+		found.handleAuditReply(now, message.RequestId, content.AuditReply)
+	case *wirev1.CircuitMessage_Closed:
+		closed := content.Closed
+		resumeWithin := min(cmp.Or(time.Duration(closed.ResumeWithinMs)*time.Millisecond, protocol.ResumeTimeout), protocol.ResumeTimeout)
+		found.closeCircuits(now, closed.Sequences, cmp.Or[error](apierror.FromProto(closed.Error), errUnknownCircuit), resumeWithin)
+	case *wirev1.CircuitMessage_Denied:
+		found.handleDenied(now, content.Denied)
+	}
+}
+
+func (a *association) handleDenied(now clock.Instant, denied *wirev1.Denied) {
+	if denied.Error == nil {
+		return
+	}
+	isDenied := func(host *hostEnd) bool {
+		return uint32(host.caller.Identity) == denied.IdentityId && host.caller.KeyPrefix == denied.KeyPrefix && host.index <= denied.Error.Index
+	}
+	for _, host := range listStreams(a.streams, isDenied) {
+		host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
+	}
+}
+
+// HandleLostRouters gives the streams through ingresses that have failed protocol.ResumeTimeout to resume.
+func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters) {
+	for _, listener := range slices.SortedFunc(maps.Values(e.listeners), func(a, b *Listener) int { return cmp.Compare(a.serial, b.serial) }) {
+		for _, router := range lost.GetRouters() {
+			key := associationKey{ids.Router(router.RouterId), ids.Incarnation(router.Incarnation)}
+			if found := listener.associations[key]; found != nil {
+				// Audits go on, so that an ingress that is alive after all keeps its streams.
+				found.expiresAt = min(found.expiresAt, now.Add(protocol.ResumeTimeout))
+				found.scheduleTimer()
+			}
+		}
+	}
+}

@@ -1,0 +1,286 @@
+package endpoint
+
+import (
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+// Address is the name of an identity or of a service.
+type Address string
+
+// Network returns "holdfast".
+func (Address) Network() string  { return "holdfast" }
+func (a Address) String() string { return string(a) }
+
+// Conn is a Stream with blocking calls. It implements net.Conn, has no goroutine,
+// and is safe for concurrent use. The caller must not hold the Driver's lock.
+type Conn struct {
+	driver *Driver
+	stream *Stream
+	// writeMutex keeps concurrent writes from interleaving. Lock order: writeMutex, then driver.
+	writeMutex       sync.Mutex
+	reading, writing waiter
+	// done is nil until Done is called.
+	done         chan struct{}
+	isDoneClosed bool
+	isClosed     bool
+}
+
+// waiter blocks the calls of one direction.
+type waiter struct {
+	// changed is nil until a call blocks.
+	changed *sync.Cond
+	// deadline is 0 if there is none.
+	deadline clock.Instant
+}
+
+func (w *waiter) wake() {
+	if w.changed != nil {
+		w.changed.Broadcast()
+	}
+}
+
+// wait releases the lock until wake or the deadline.
+func (w *waiter) wait(driver *Driver) {
+	if w.changed == nil {
+		w.changed = sync.NewCond(driver)
+	}
+	if w.deadline != 0 {
+		timer := &clock.Timer{Fire: func(clock.Instant) { w.wake() }}
+		driver.timers.Schedule(timer, w.deadline)
+		defer driver.timers.Cancel(timer)
+	}
+	w.changed.Wait()
+}
+
+// NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
+func NewConn(driver *Driver, source *Stream) *Conn {
+	conn := &Conn{driver: driver, stream: source}
+	source.SetObserver(conn)
+	return conn
+}
+
+// Stream returns the stream, whose methods need the lock.
+func (c *Conn) Stream() *Stream { return c.stream }
+
+// HandleChange implements Observer.
+func (c *Conn) HandleChange() {
+	if c.isClosed || c.stream.IsReadable() {
+		c.reading.wake()
+	}
+	machine := &c.stream.machine
+	if c.isClosed || c.stream.HasEnded() || machine.IsWriteClosed() || machine.IsWritable() {
+		c.writing.wake()
+	}
+	c.updateDone()
+}
+
+func (c *Conn) updateDone() {
+	if c.done == nil || c.isDoneClosed || c.stream.Err() == nil {
+		return
+	}
+	if machine := &c.stream.machine; !machine.IsInputComplete() || !machine.HasUnreadData() {
+		c.isDoneClosed = true
+		close(c.done)
+	}
+}
+
+func (c *Conn) checkUsable(direction *waiter) error {
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	if direction.deadline != 0 && c.driver.now >= direction.deadline {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+// waitReadable blocks until the stream is readable, and confirms it first.
+func (c *Conn) waitReadable() error {
+	for {
+		if err := c.checkUsable(&c.reading); err != nil || c.stream.IsReadable() {
+			return err
+		}
+		if !c.stream.IsAccepted() {
+			_ = c.stream.Confirm(c.driver.now) // A stream that has ended is readable.
+		}
+		c.reading.wait(c.driver)
+	}
+}
+
+// WaitReadable blocks until Read would not. It fails only for a closed Conn or a deadline.
+func (c *Conn) WaitReadable() error {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	return c.waitReadable()
+}
+
+// Read returns io.EOF only after every byte that the peer wrote. Any other end
+// is an error that wraps ErrReset. On a flow it returns one datagram, cut to fit.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	if len(buffer) == 0 {
+		return 0, c.checkUsable(&c.reading)
+	}
+	if err := c.waitReadable(); err != nil {
+		return 0, err
+	}
+	defer c.updateDone()
+	return c.stream.Read(c.driver.now, buffer)
+}
+
+// Write returns once data is queued. On a flow it sends one datagram and never blocks.
+func (c *Conn) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	total := 0
+	for {
+		if err := c.checkUsable(&c.writing); err != nil {
+			return total, err
+		}
+		count, err := c.stream.Write(c.driver.now, data[total:])
+		if total += count; err != nil || total == len(data) {
+			return total, err
+		}
+		c.writing.wait(c.driver)
+	}
+}
+
+// applyChange runs change under the lock unless the Conn is closed, and wakes the blocked calls.
+func (c *Conn) applyChange(change func(now clock.Instant) error) error {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	defer c.HandleChange()
+	return change(c.driver.now)
+}
+
+// CloseWrite makes the peer read io.EOF after the queued data.
+func (c *Conn) CloseWrite() error {
+	return c.applyChange(func(now clock.Instant) error {
+		c.stream.CloseWrite(now)
+		return nil
+	})
+}
+
+// Close is CloseWrite that also discards incoming data and makes the peer's
+// writes fail. It does not block: queued data is delivered in the background.
+func (c *Conn) Close() error {
+	return c.applyChange(func(now clock.Instant) error {
+		c.isClosed = true
+		c.stream.Close(now)
+		return nil
+	})
+}
+
+// Abort discards all queued data and resets the stream, so that the peer cannot
+// take a truncated transfer for a complete one.
+func (c *Conn) Abort() error {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	c.stream.Abort(c.driver.now)
+	c.HandleChange()
+	return nil
+}
+
+// Confirm completes the client's dial. The first Read or Write implies it.
+func (c *Conn) Confirm() error { return c.applyChange(c.stream.Confirm) }
+
+// Reject refuses the client's dial with cause. It fails after Confirm.
+func (c *Conn) Reject(cause error) error {
+	return c.applyChange(func(now clock.Instant) error { return c.stream.Reject(now, cause) })
+}
+
+// Err returns why the stream was reset, or nil if it is open or has completed.
+func (c *Conn) Err() error {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	return c.stream.Err()
+}
+
+// Done returns a channel that is closed when the stream is reset. If all of
+// the peer's data had arrived by then, it stays open until that is read.
+func (c *Conn) Done() <-chan struct{} {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	if c.done == nil {
+		c.done = make(chan struct{})
+		c.updateDone()
+	}
+	return c.done
+}
+
+// Network returns NetworkTCP or NetworkUDP.
+func (c *Conn) Network() string { return c.stream.Network() }
+
+// Destination returns what the client dialed within the service, or "".
+func (c *Conn) Destination() string { return c.stream.Destination() }
+
+// PeerName returns the verified identity name at a host, and the service's name at a client.
+func (c *Conn) PeerName() string { return c.RemoteAddr().String() }
+
+// PeerAttributes returns the verified attributes of the client at a host, and nil at a client.
+func (c *Conn) PeerAttributes() []string {
+	if caller := c.stream.Caller(); caller != nil {
+		return slices.Clone(caller.Attributes)
+	}
+	return nil
+}
+
+func (c *Conn) getNames() (local, remote string) {
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	return c.stream.side.getNames()
+}
+
+// LocalAddr returns the client's identity name, or the host's service name.
+func (c *Conn) LocalAddr() net.Addr {
+	local, _ := c.getNames()
+	return Address(local)
+}
+
+// RemoteAddr returns the LocalAddr of the other end.
+func (c *Conn) RemoteAddr() net.Addr {
+	_, remote := c.getNames()
+	return Address(remote)
+}
+
+// SetDeadline implements net.Conn.
+func (c *Conn) SetDeadline(deadline time.Time) error {
+	return c.storeDeadline(deadline, &c.reading, &c.writing)
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	return c.storeDeadline(deadline, &c.reading)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error {
+	return c.storeDeadline(deadline, &c.writing)
+}
+
+func (c *Conn) storeDeadline(deadline time.Time, directions ...*waiter) error {
+	// time.Until saturates, and the sum must not overflow.
+	const maxDistance = 100 * 365 * 24 * time.Hour
+	return c.applyChange(func(now clock.Instant) error {
+		for _, direction := range directions {
+			direction.deadline = 0
+			if !deadline.IsZero() {
+				direction.deadline = now.Add(min(max(time.Until(deadline), 0), maxDistance))
+			}
+			direction.wake()
+		}
+		return nil
+	})
+}

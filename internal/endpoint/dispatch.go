@@ -1,0 +1,206 @@
+package endpoint
+
+import (
+	"errors"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+var (
+	errUnknownStream  = apierror.New(apierror.Conflict, "the listener no longer has this stream")
+	errUnknownCircuit = apierror.New(apierror.CircuitLost, "the listener has no stream on this circuit")
+)
+
+// HandleRouted applies a FrameRouted from one of the endpoint's routers. It
+// ignores a frame for an unknown listener, and fails only for a malformed header.
+func (e *Endpoint) HandleRouted(now clock.Instant, flags protocol.Flags, frame []byte) error {
+	var header protocol.Header
+	body, err := header.Parse(frame)
+	if err != nil {
+		return err
+	}
+	listener := e.listeners[header.Binding]
+	if listener == nil || header.IsReturn {
+		return nil
+	}
+	switch header.Kind {
+	case protocol.KindOpen:
+		listener.handleOpen(now, flags, &header, body)
+	case protocol.KindSegment:
+		listener.handleSegment(now, flags, &header, body)
+	case protocol.KindMessage:
+		listener.handleMessage(now, &header, body)
+	case protocol.KindUnreachable:
+		listener.handleUnreachable(now, &header, body)
+	}
+	return nil
+}
+
+func (l *Listener) handleSegment(now clock.Instant, flags protocol.Flags, header *protocol.Header, segment []byte) {
+	host := l.findStream(header)
+	if host == nil {
+		l.closeCircuit(header, errUnknownCircuit)
+		return
+	}
+	var envelope secure.Envelope
+	if envelope.Parse(segment) == nil && envelope.Form == secure.FormData {
+		l.deliverSegment(now, flags, header, host, &envelope)
+	}
+}
+
+// findStream returns the stream on the circuit of header, or nil.
+func (l *Listener) findStream(header *protocol.Header) *hostEnd {
+	if found := l.associations[getAssociationKey(header)]; found != nil {
+		return found.streams[header.Sequence]
+	}
+	return nil
+}
+
+// isLabeledWith reports whether routers know the frame's circuit as caller's, so that revoking caller closes it.
+func isLabeledWith(header *protocol.Header, caller *secure.Caller) bool {
+	return header.Identity == caller.Identity && header.KeyPrefix == caller.KeyPrefix
+}
+
+// deliverSegment applies a segment to a stream that exists, and lets the newest open move it to another circuit.
+func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, header *protocol.Header, host *hostEnd, envelope *secure.Envelope) {
+	workspace := acquireWorkspace()
+	defer workspacePool.Put(workspace)
+	var incoming stream.Segment
+	if !isLabeledWith(header, host.caller) || !host.openSegment(workspace, envelope, &incoming) {
+		return
+	}
+	isNewest := host.machine.IsNewest(incoming.Counter)
+	isMoving := envelope.IsOpen() && l.findStream(header) != host
+	if isMoving && (!isNewest || l.findStream(header) != nil) {
+		return
+	}
+	owner := host.association
+	if isMoving {
+		owner = l.findAssociation(now, header)
+	}
+	route := owner.learnRoutes(now, header, isNewest)
+	if isMoving {
+		host.attach(owner, route, header)
+	}
+	if envelope.IsOpen() && incoming.Has(stream.FlagDatagram) {
+		// Each open of a flow repeats the datagram that the first one delivered.
+		incoming.Flags &^= stream.FlagDatagram
+		incoming.Payload = nil
+	}
+	host.receive(now, route, flags, &incoming)
+	host.update(now)
+	host.notifyObserver()
+}
+
+func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, segment []byte) {
+	var envelope secure.Envelope
+	if envelope.Parse(segment) != nil || !envelope.IsOpen() || len(segment) > protocol.MaxOpenSize || l.service == 0 {
+		return
+	}
+	if host := l.streams[envelope.Stream]; host != nil {
+		l.deliverSegment(now, flags, header, host, &envelope)
+		return
+	}
+	found := l.sessions[envelope.Stream.Session]
+	switch {
+	case found == nil && envelope.Form == secure.FormHello:
+		l.holdOpen(now, flags, header, envelope.Stream.Session, segment)
+	case found == nil:
+		l.closeCircuit(header, errUnknownStream)
+	case found.caller == nil:
+		l.answerOpen(header, found.sealRefusal(envelope.Stream.Number, found.refusal))
+	case isLabeledWith(header, found.caller) && l.findStream(header) == nil:
+		l.admitOpen(now, flags, header, found, &envelope)
+	}
+}
+
+// admitOpen creates or refuses a stream of a verified session, at most once for each number.
+func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, source *session, envelope *secure.Envelope) {
+	workspace := acquireWorkspace()
+	defer workspacePool.Put(workspace)
+	var incoming stream.Segment
+	if !source.openSegment(workspace, envelope, &incoming) {
+		return
+	}
+	if envelope.Form == secure.FormOpen {
+		source.reply = nil
+	}
+	number := envelope.Stream.Number
+	if source.confirmed.Contains(number) || !incoming.Has(stream.FlagCreate) {
+		l.closeCircuit(header, errUnknownStream)
+		return
+	}
+	if err := l.checkOpen(now, source, number); err != nil {
+		l.answerOpen(header, source.sealRefusal(number, err))
+		return
+	}
+	l.endpoint.lastSerial++
+	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source, serial: l.endpoint.lastSerial}
+	host.initialize(l.endpoint, host, &source.account.Account, true, incoming.Has(stream.FlagPacketFlow))
+	host.id = envelope.Stream
+	host.key = source.keys.DeriveKey(number)
+	host.destination = incoming.Destination
+	l.streams[host.id] = host
+	l.openCount++
+	l.endpoint.charge(source.account, usage{streamCount: 1})
+	owner := l.findAssociation(now, header)
+	route := owner.learnRoutes(now, header, true)
+	host.attach(owner, route, header)
+	host.receive(now, route, flags, &incoming)
+	if !host.HasEnded() {
+		l.config.Accept(now, &host.Stream)
+	}
+	host.update(now)
+}
+
+// checkOpen records number, and returns an error unless its stream may be created.
+func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32) error {
+	if source.seen.Contains(number) {
+		if source.refusal != nil && number == source.refusedNumber {
+			return source.refusal
+		}
+		return errRefusedBefore
+	}
+	source.seen.Add(number)
+	verifier, err := l.endpoint.trust.NewVerifier()
+	if err == nil {
+		err = verifier.CheckCaller(source.caller)
+	}
+	if errors.Is(err, apierror.UnknownKey) {
+		l.endpoint.requestKeyRefresh(now)
+	}
+	if err != nil {
+		return err
+	}
+	return l.checkCapacity(source.account, source.caller)
+}
+
+// answerOpen sends segment on the reverse path of an open that has created no stream.
+func (l *Listener) answerOpen(open *protocol.Header, segment []byte) {
+	header := open.NewReply(protocol.KindSegment)
+	header.Identity = open.Identity
+	header.Sequence = open.Sequence
+	l.send(0, &header, segment)
+}
+
+// closeCircuit tells the ingress of a frame to close its circuit.
+func (l *Listener) closeCircuit(received *protocol.Header, cause error) {
+	closed := &wirev1.Closed{Sequences: []uint64{received.Sequence}, Error: apierror.ToProto(cause)}
+	l.answerMessage(received, 0, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Closed{Closed: closed}})
+}
+
+// answerMessage sends message on the reverse path of a frame.
+func (l *Listener) answerMessage(received *protocol.Header, flags protocol.Flags, message *wirev1.CircuitMessage) {
+	header := received.NewReply(protocol.KindMessage)
+	l.send(flags, &header, encodeMessage(message))
+}
+
+func encodeMessage(message *wirev1.CircuitMessage) []byte {
+	encoded, _ := message.MarshalVT() // Marshaling fails only for required fields.
+	return encoded
+}

@@ -1,0 +1,104 @@
+package endpoint
+
+import (
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
+)
+
+var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
+
+// Driver runs sans-I/O code in real time: it is the lock, the clock and the one
+// timer. It has no goroutine. Timers, Now and Batch need the lock.
+type Driver struct {
+	// Lock order: mutex, then the locks of a transport.Conn or of a router.
+	mutex  sync.Mutex
+	now    clock.Instant
+	timers clock.Queue
+	// timer fires at wakeAt, which is at or before the deadline of timers. It is nil until the first one.
+	timer  *time.Timer
+	wakeAt clock.Instant
+	// batch holds the frames of the lock's holder, or is nil. Unlock flushes it if isBatchPooled.
+	batch         *transport.Batch
+	isBatchPooled bool
+	isClosed      bool
+}
+
+// NewDriver returns an unlocked Driver.
+func NewDriver() *Driver { return &Driver{wakeAt: clock.Never} }
+
+// Lock takes the lock and reads the clock.
+func (d *Driver) Lock() { d.LockWithBatch(nil) }
+
+// LockWithBatch is Lock for a caller that flushes batch itself.
+func (d *Driver) LockWithBatch(batch *transport.Batch) {
+	d.mutex.Lock()
+	d.now = clock.ReadProcessClock()
+	d.batch = batch
+	d.isBatchPooled = false
+}
+
+// Unlock sets the timer, releases the lock, and then writes the frames that were sent under it.
+func (d *Driver) Unlock() {
+	if deadline := d.timers.Deadline(); deadline < d.wakeAt && !d.isClosed {
+		d.wakeAt = deadline
+		if delay := deadline.Sub(d.now); d.timer == nil {
+			d.timer = time.AfterFunc(delay, d.fireTimers)
+		} else {
+			d.timer.Reset(delay)
+		}
+	}
+	batch, isBatchPooled := d.batch, d.isBatchPooled
+	d.batch = nil
+	d.mutex.Unlock()
+	if isBatchPooled {
+		batch.Flush()
+		batchPool.Put(batch)
+	}
+}
+
+func (d *Driver) fireTimers() {
+	d.Lock()
+	defer d.Unlock()
+	d.wakeAt = clock.Never
+	if !d.isClosed {
+		d.timers.Advance(d.now)
+	}
+}
+
+// Now returns when the lock was taken, on clock.ReadProcessClock.
+func (d *Driver) Now() clock.Instant { return d.now }
+
+// Timers returns the queue that the Driver advances.
+func (d *Driver) Timers() *clock.Queue { return &d.timers }
+
+// Batch returns the batch for frames that are sent under the lock.
+func (d *Driver) Batch() *transport.Batch {
+	if d.batch == nil {
+		d.batch = batchPool.Get().(*transport.Batch)
+		d.isBatchPooled = true
+	}
+	return d.batch
+}
+
+// Offload implements Config.Offload with a goroutine.
+func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
+	go func() {
+		work()
+		d.Lock()
+		defer d.Unlock()
+		done(d.now)
+	}()
+}
+
+// Close stops the timer for good. The caller must not hold the lock.
+func (d *Driver) Close() {
+	d.Lock()
+	defer d.Unlock()
+	d.isClosed = true
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+}

@@ -1,0 +1,143 @@
+// Package endpoint is either end of a circuit: a device, or a router for a
+// service that it hosts. It opens, accepts, encrypts and repairs streams.
+//
+// Endpoint, Stream and Listener are sans-I/O and deterministic, and share one
+// lock that their owner holds. Driver supplies that lock and a real timer, and
+// Conn and AcceptQueue add blocking calls.
+package endpoint
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+)
+
+const (
+	// DefaultMemoryLimit is the default of Config.MemoryLimit.
+	DefaultMemoryLimit = 256 << 20
+	// DefaultStreamLimit is the default of Config.StreamLimit.
+	DefaultStreamLimit = 32 << 10
+	// maxStreamCount bounds the streams that all identities together hold at one endpoint's listeners.
+	maxStreamCount = 2 << 20
+	// keyRefreshSpacing is the least time between two calls of Config.RefreshKeys.
+	keyRefreshSpacing = time.Second
+)
+
+// Config holds an Endpoint's dependencies and limits.
+type Config struct {
+	Credentials func() *pki.Credentials
+	// Clock measures the age of cluster time and of signing keys. It counts suspend.
+	Clock  clock.Clock
+	Timers *clock.Queue
+	Random *rand.Rand
+	// MemoryLimit bounds the buffers of all streams, in bytes.
+	MemoryLimit int64
+	// StreamLimit bounds one identity's streams at this endpoint's listeners.
+	StreamLimit int
+	// Offload runs work without the lock, and then done with it. If it is nil, both run at once.
+	Offload func(work func(), done func(now clock.Instant))
+	// RefreshKeys asks for a KeysRequest, because a listener could not verify a caller's signing key.
+	RefreshKeys func(now clock.Instant)
+}
+
+// Endpoint holds the streams and listeners of one identity or router.
+type Endpoint struct {
+	config Config
+	trust  *secure.Trust
+	budget stream.Budget
+
+	// token is the session token for new handshakes, and targets holds those made with it.
+	token   string
+	targets map[ids.Binding]*target
+
+	listeners map[ids.Binding]*Listener
+	// lastSerial counts the listeners and their streams.
+	lastSerial uint64
+	// accounts holds each identity that has a stream or a handshake at a listener.
+	accounts map[ids.Identity]*account
+	// usage is the sum over accounts.
+	usage usage
+	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
+	keyRefreshAt clock.Instant
+}
+
+// New returns an Endpoint whose Trust is not yet valid.
+func New(config Config) *Endpoint {
+	config.StreamLimit = cmp.Or(config.StreamLimit, DefaultStreamLimit)
+	return &Endpoint{
+		config: config,
+		trust:  secure.NewTrust(config.Credentials, config.Clock),
+		budget: stream.Budget{Limit: cmp.Or(config.MemoryLimit, DefaultMemoryLimit)},
+	}
+}
+
+// Trust returns the endpoint's cluster time and signing keys, which its owner keeps current.
+func (e *Endpoint) Trust() *secure.Trust { return e.trust }
+
+// BufferedSize returns the bytes that the buffers of all streams occupy.
+func (e *Endpoint) BufferedSize() int64 { return e.budget.Used() }
+
+func (e *Endpoint) requestKeyRefresh(now clock.Instant) {
+	if e.config.RefreshKeys != nil && now >= e.keyRefreshAt {
+		e.keyRefreshAt = now.Add(keyRefreshSpacing)
+		e.config.RefreshKeys(now)
+	}
+}
+
+// workspacePool is shared by all endpoints, so that an idle one holds no buffer.
+var workspacePool = sync.Pool{New: func() any { return &secure.Workspace{} }}
+
+func acquireWorkspace() *secure.Workspace { return workspacePool.Get().(*secure.Workspace) }
+
+// usage counts what callers hold at listeners.
+type usage struct {
+	streamCount  int
+	sessionCount int
+	// heldSize is the bytes of the opens that wait for a handshake.
+	heldSize int
+}
+
+// account is one calling identity's share of an Endpoint.
+type account struct {
+	stream.Account
+	usage
+	identity ids.Identity
+	// handshakes is a FIFO. Its first entry is running.
+	handshakes []*handshake
+}
+
+// findAccount returns the account of identity, and creates it if necessary. The caller must call charge.
+func (e *Endpoint) findAccount(identity ids.Identity) *account {
+	found := e.accounts[identity]
+	if found == nil {
+		found = &account{Account: stream.Account{Budget: &e.budget}, identity: identity}
+		e.accounts[identity] = found
+	}
+	return found
+}
+
+// charge adds change to the usage of payer, and forgets an account that has none.
+func (e *Endpoint) charge(payer *account, change usage) {
+	for _, total := range [...]*usage{&payer.usage, &e.usage} {
+		total.streamCount += change.streamCount
+		total.sessionCount += change.sessionCount
+		total.heldSize += change.heldSize
+	}
+	if payer.usage == (usage{}) {
+		delete(e.accounts, payer.identity)
+	}
+}
+
+// isWithinShare reports whether an identity that holds used of a resource may
+// take more. Its share shrinks as the total nears totalLimit, so that some
+// always remains for an identity that holds none.
+func isWithinShare(used, limit, totalUsed, totalLimit int) bool {
+	return used < min(limit, totalLimit-totalUsed)
+}

@@ -1,0 +1,256 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// endedRetention is the least time for which an ended stream can repeat its last acknowledgment or its reset.
+	endedRetention = 5 * time.Second
+	// maxEndedCount bounds a listener's ended streams.
+	maxEndedCount = 64 << 10
+)
+
+// ListenerOutput connects a Listener to its routers.
+type ListenerOutput interface {
+	// SendRouted sends a copy of header and body to router, as one FrameRouted. It must not call the Listener.
+	SendRouted(router ids.Router, flow protocol.Flow, flags protocol.Flags, header, body []byte)
+	// RequestPath sends request to router. Its reply goes to HandlePathReply. It must not call the Listener.
+	RequestPath(router ids.Router, request *wirev1.PathRequest)
+	// HandleStreamEnd is called once for each stream that Accept has got.
+	HandleStreamEnd(now clock.Instant, ended *Stream)
+	// HandleDrained reports that no stream is left after Drain.
+	HandleDrained(now clock.Instant)
+}
+
+// ListenerConfig describes a Listener.
+type ListenerConfig struct {
+	Service string
+	Output  ListenerOutput
+	// Accept gets each new stream, which awaits Confirm or Reject.
+	Accept func(now clock.Instant, incoming *Stream)
+}
+
+// Listener accepts the streams of one service.
+type Listener struct {
+	endpoint *Endpoint
+	config   ListenerConfig
+	key      secure.ListenerKey
+	binding  ids.Binding
+	// serial orders the endpoint's listeners.
+	serial uint64
+	// service is 0 until SetServiceID.
+	service ids.Service
+	routers []ids.Router
+
+	handshakes map[secure.SessionID]*handshake
+	sessions   map[secure.SessionID]*session
+	// sessionQueue holds sessions, oldest first.
+	sessionQueue []*session
+	// forgottenBefore is the latest token expiry of a session that was removed.
+	forgottenBefore time.Time
+
+	// streams holds the open streams, which number openCount, and those in endedQueue.
+	streams    map[secure.StreamID]*hostEnd
+	openCount  int
+	endedQueue []endedStream
+	// sweepTimer is scheduled while either queue has an entry.
+	sweepTimer clock.Timer
+
+	associations  map[associationKey]*association
+	lastRequestID uint64
+	// headerBuffer is reused for each frame.
+	headerBuffer []byte
+	isDraining   bool
+	isClosed     bool
+}
+
+type endedStream struct {
+	host    *hostEnd
+	endedAt clock.Instant
+}
+
+// Listen returns a listener with a new handshake key. It accepts nothing before SetServiceID.
+func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
+	key, err := secure.GenerateListenerKey()
+	if err != nil {
+		return nil, err
+	}
+	listener := &Listener{
+		endpoint:     e,
+		config:       config,
+		key:          key,
+		binding:      protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
+		handshakes:   map[secure.SessionID]*handshake{},
+		sessions:     map[secure.SessionID]*session{},
+		streams:      map[secure.StreamID]*hostEnd{},
+		associations: map[associationKey]*association{},
+	}
+	e.lastSerial++
+	listener.serial = e.lastSerial
+	listener.sweepTimer.Fire = listener.sweep
+	if e.listeners == nil {
+		e.listeners = map[ids.Binding]*Listener{}
+		e.accounts = map[ids.Identity]*account{}
+	}
+	e.listeners[listener.binding] = listener
+	return listener, nil
+}
+
+// Binding returns the listener's name in frames and binds.
+func (l *Listener) Binding() ids.Binding { return l.binding }
+
+// HandshakeKey returns the public key for the listener's bind.
+func (l *Listener) HandshakeKey() []byte { return l.key.PublicBytes() }
+
+// SetServiceID says which service a caller's token must allow. Trust must have been valid once.
+func (l *Listener) SetServiceID(service ids.Service) { l.service = service }
+
+// SetRouters lists the routers through which the listener can send. Streams on other paths move at once.
+func (l *Listener) SetRouters(now clock.Instant, routers []ids.Router) {
+	if slices.Equal(routers, l.routers) {
+		return
+	}
+	l.routers = slices.Clone(routers)
+	for _, each := range l.listAssociations() {
+		each.applyRouters(now)
+	}
+}
+
+// StreamCount returns the streams that have not ended.
+func (l *Listener) StreamCount() int { return l.openCount }
+
+// CountLingering returns the streams for which IsLingering is true.
+func (l *Listener) CountLingering() int {
+	count := 0
+	for _, host := range l.streams {
+		if host.IsLingering() {
+			count++
+		}
+	}
+	return count
+}
+
+// Drain refuses new streams. The others go on, and can resume.
+func (l *Listener) Drain(now clock.Instant) {
+	if l.isDraining {
+		return
+	}
+	l.isDraining = true
+	if l.openCount == 0 {
+		l.config.Output.HandleDrained(now)
+	}
+}
+
+// Close resets every stream with cause, and frees everything. It is idempotent.
+func (l *Listener) Close(now clock.Instant, cause error) {
+	if l.isClosed {
+		return
+	}
+	l.isClosed = true
+	l.isDraining = true
+	for _, host := range listStreams(l.streams, func(*hostEnd) bool { return true }) {
+		host.fail(now, cause)
+		l.removeStream(host)
+	}
+	for _, each := range l.associations {
+		l.endpoint.config.Timers.Cancel(&each.timer)
+	}
+	for len(l.sessionQueue) > 0 {
+		l.removeOldestSession()
+	}
+	l.endedQueue = nil
+	clear(l.associations)
+	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
+	delete(l.endpoint.listeners, l.binding)
+}
+
+// listStreams returns the streams that match, oldest first.
+func listStreams[Key comparable](streams map[Key]*hostEnd, matches func(*hostEnd) bool) []*hostEnd {
+	var listed []*hostEnd
+	for _, host := range streams {
+		if matches(host) {
+			listed = append(listed, host)
+		}
+	}
+	slices.SortFunc(listed, func(a, b *hostEnd) int { return cmp.Compare(a.serial, b.serial) })
+	return listed
+}
+
+// checkCapacity returns an error unless the listener can take another stream of payer.
+func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
+	e := l.endpoint
+	if l.isDraining {
+		return apierror.New(apierror.Rejected, "the listener of service=%q is closed", l.config.Service)
+	}
+	if !isWithinShare(payer.streamCount, e.config.StreamLimit, e.usage.streamCount, maxStreamCount) {
+		return apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
+			caller.Name, payer.streamCount, e.config.StreamLimit)
+	}
+	return nil
+}
+
+// retireStream keeps an accepted stream that has ended for endedRetention. Its session answers for any other.
+func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
+	l.openCount--
+	l.endpoint.charge(host.account, usage{streamCount: -1})
+	if host.machine.IsAccepted() {
+		l.endedQueue = append(l.endedQueue, endedStream{host, now})
+		l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(2*endedRetention))
+	} else {
+		l.removeStream(host)
+	}
+	if len(l.endedQueue) > maxEndedCount {
+		l.removeOldestEnded()
+	}
+	l.config.Output.HandleStreamEnd(now, &host.Stream)
+	if l.isDraining && !l.isClosed && l.openCount == 0 {
+		l.config.Output.HandleDrained(now)
+	}
+}
+
+func (l *Listener) removeOldestEnded() {
+	l.removeStream(l.endedQueue[0].host)
+	l.endedQueue[0] = endedStream{}
+	l.endedQueue = l.endedQueue[1:]
+}
+
+func (l *Listener) removeStream(host *hostEnd) {
+	host.leaveCircuit()
+	l.endpoint.config.Timers.Cancel(&host.timer)
+	host.key.Evict(host.machine.MaxCounter())
+	host.key = secure.StreamKey{}
+	host.session = nil
+	delete(l.streams, host.id)
+}
+
+// sweep removes ended streams and expired sessions.
+func (l *Listener) sweep(now clock.Instant) {
+	for len(l.endedQueue) > 0 && now.Sub(l.endedQueue[0].endedAt) >= endedRetention {
+		l.removeOldestEnded()
+	}
+	clusterTime := l.endpoint.trust.ClusterTime()
+	for len(l.sessionQueue) > 0 && clusterTime.Sub(l.sessionQueue[0].tokenExpiry) >= sessionRetention {
+		l.removeOldestSession()
+	}
+	if len(l.endedQueue) > 0 {
+		l.endpoint.config.Timers.Schedule(&l.sweepTimer, now.Add(endedRetention))
+	} else if len(l.sessionQueue) > 0 {
+		l.endpoint.config.Timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
+	}
+}
+
+// send sends one frame to the first router of header.Path.
+func (l *Listener) send(flags protocol.Flags, header *protocol.Header, body []byte) {
+	l.headerBuffer = header.Append(l.headerBuffer[:0])
+	l.config.Output.SendRouted(header.Path.Source(), header.Flow(), flags, l.headerBuffer, body)
+}

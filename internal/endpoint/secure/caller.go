@@ -1,0 +1,82 @@
+package secure
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+)
+
+// Caller is a device whose token and key a listener has verified. It is immutable.
+type Caller struct {
+	Identity   ids.Identity
+	KeyPrefix  uint64
+	Name       string
+	Attributes []string
+	// expiresAtMs is the earlier expiry of the token and the grant, in cluster time.
+	expiresAtMs   int64
+	tokenExpiryMs int64
+	// signers holds the keys of the token and the grant. Without a grant they are equal.
+	signers [2]token.KeyID
+}
+
+// TokenExpiry returns when the caller's token expires, in cluster time.
+func (c *Caller) TokenExpiry() time.Time { return time.UnixMilli(c.tokenExpiryMs) }
+
+// VerifyCaller checks that the sender of hello holds the key of a token that,
+// by itself or with a grant, allows a dial of service. Call CheckCaller too.
+func (v Verifier) VerifyCaller(hello *Hello, service ids.Service) (*Caller, error) {
+	session, err := token.VerifySession(hello.Token, v.ClusterID, v.keys.resolve)
+	if err != nil {
+		return nil, err
+	}
+	if !token.VerifyHandshake(session.PublicKey, v.ClusterID, hello.transcript, hello.proof) {
+		return nil, apierror.New(apierror.Unauthenticated, "the caller does not hold the key of identity=%q", session.IdentityName)
+	}
+	caller := &Caller{
+		Identity:      session.IdentityID,
+		KeyPrefix:     token.KeyPrefix(session.PublicKey),
+		Name:          session.IdentityName,
+		Attributes:    session.Attributes,
+		expiresAtMs:   session.ExpiresAt.UnixMilli(),
+		tokenExpiryMs: session.ExpiresAt.UnixMilli(),
+		signers:       [2]token.KeyID{session.KeyID, session.KeyID},
+	}
+	if session.ListsService(service) {
+		return caller, nil
+	}
+	errDenied := apierror.New(apierror.PermissionDenied, "identity=%q presented no permission to dial service_id=%d", session.IdentityName, service)
+	if len(hello.grant) == 0 {
+		return nil, errDenied
+	}
+	signed, err := token.ParseSigned(hello.grant)
+	if err != nil {
+		return nil, err
+	}
+	grant, err := token.VerifyGrantStatement(signed, v.ClusterID, v.keys.resolve)
+	if err != nil {
+		return nil, err
+	}
+	isForCaller := grant.IdentityId == uint32(session.IdentityID) && bytes.Equal(grant.PublicKey, session.PublicKey)
+	if !isForCaller || grant.ServiceId != uint32(service) {
+		return nil, errDenied
+	}
+	caller.expiresAtMs = min(caller.expiresAtMs, grant.ExpiryMs)
+	caller.signers[1] = token.GetSignerID(signed)
+	return caller, nil
+}
+
+// CheckCaller returns an error unless caller may open a stream now. It does no public-key work.
+func (v Verifier) CheckCaller(caller *Caller) error {
+	for _, signer := range caller.signers {
+		if !v.HasKey(signer) {
+			return apierror.New(apierror.UnknownKey, "signing key %s is no longer committed", signer)
+		}
+	}
+	if overdue := v.Now.Sub(time.UnixMilli(caller.expiresAtMs)); overdue >= 0 {
+		return apierror.New(apierror.Unauthenticated, "the session token or grant of identity=%q expired %s ago", caller.Name, overdue.Round(time.Millisecond))
+	}
+	return nil
+}

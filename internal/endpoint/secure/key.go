@@ -1,0 +1,175 @@
+package secure
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"sync/atomic"
+)
+
+const (
+	secretSize = sha256.Size
+	tagSize    = 16
+	nonceSize  = 12
+	// epochShift gives each 2^20 segments of a direction their own AES key, which
+	// keeps a stream of any length far below the usage limit of AES-GCM.
+	epochShift = 20
+)
+
+// Direction is part of each nonce, so a reflected segment is not authentic.
+type Direction uint8
+
+// The two directions of a stream.
+const (
+	FromClient Direction = iota
+	FromHost
+)
+
+// Labels separate the keys that one secret yields.
+const (
+	labelStream  = 's'
+	labelRefusal = 'r'
+	labelEpoch   = 'e'
+)
+
+type secret [secretSize]byte
+
+func (s *secret) derive(label byte, number uint64) secret {
+	info := binary.BigEndian.AppendUint64([]byte{label}, number)
+	return secret(mustSucceed(hkdf.Expand(sha256.New, s[:], string(info), secretSize)))
+}
+
+func (s secret) newCipher() cipher.AEAD {
+	return mustSucceed(cipher.NewGCM(mustSucceed(aes.NewCipher(s[:]))))
+}
+
+// mustSucceed is for library calls that fail only for sizes that are constants here.
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// StreamKey encrypts both directions of one stream.
+type StreamKey struct {
+	secret secret
+	// cacheIndex is random, so that the use of cipherCache reveals nothing about secret.
+	cacheIndex uint32
+}
+
+type cachedCipher struct {
+	secret secret
+	epoch  uint64
+	aead   cipher.AEAD
+}
+
+// cipherCache holds the expanded keys of the process's busy streams. One takes
+// 1.3 KB, twice as much as the rest of an idle stream, and 1 µs to rebuild.
+var cipherCache [1 << 13]atomic.Pointer[cachedCipher]
+
+func (k *StreamKey) getCacheEntry(epoch uint64) *atomic.Pointer[cachedCipher] {
+	return &cipherCache[(uint64(k.cacheIndex)+epoch)%uint64(len(cipherCache))]
+}
+
+func (k *StreamKey) owns(cached *cachedCipher) bool {
+	return cached != nil && subtle.ConstantTimeCompare(cached.secret[:], k.secret[:]) == 1
+}
+
+func (k *StreamKey) getCipher(counter uint64) cipher.AEAD {
+	epoch := counter >> epochShift
+	entry := k.getCacheEntry(epoch)
+	cached := entry.Load()
+	if !k.owns(cached) || cached.epoch != epoch {
+		cached = &cachedCipher{secret: k.secret, epoch: epoch, aead: k.secret.derive(labelEpoch, epoch).newCipher()}
+		entry.Store(cached)
+	}
+	return cached.aead
+}
+
+// Evict removes the key from the cache, for every counter up to maxCounter.
+func (k *StreamKey) Evict(maxCounter uint64) {
+	for epoch := range min(maxCounter>>epochShift+1, uint64(len(cipherCache))) {
+		entry := k.getCacheEntry(epoch)
+		if cached := entry.Load(); k.owns(cached) {
+			entry.CompareAndSwap(cached, nil)
+		}
+	}
+}
+
+// Workspace is the memory in which one segment is sealed or opened.
+type Workspace struct {
+	nonce [nonceSize]byte
+	// Buffer is reused from one segment to the next.
+	Buffer []byte
+}
+
+func (w *Workspace) buildNonce(direction Direction, counter uint64) []byte {
+	w.nonce[0] = byte(direction)
+	binary.BigEndian.PutUint64(w.nonce[nonceSize-8:], counter)
+	return w.nonce[:]
+}
+
+// Seal encrypts w.Buffer after its first headerSize bytes, which hold an
+// envelope's header with counter. A counter is never used twice in a direction.
+func (k *StreamKey) Seal(w *Workspace, direction Direction, counter uint64, headerSize int) {
+	w.Buffer = append(w.Buffer, make([]byte, tagSize)...)
+	plaintext := w.Buffer[headerSize : len(w.Buffer)-tagSize]
+	k.getCipher(counter).Seal(plaintext[:0], w.buildNonce(direction, counter), plaintext, w.Buffer[:headerSize])
+}
+
+// Open replaces w.Buffer with the plaintext of a parsed envelope, and reports whether it is authentic.
+func (k *StreamKey) Open(w *Workspace, direction Direction, envelope *Envelope) bool {
+	plaintext, err := k.getCipher(envelope.Counter).Open(w.Buffer[:0], w.buildNonce(direction, envelope.Counter), envelope.Body, envelope.header)
+	if err != nil {
+		return false
+	}
+	w.Buffer = plaintext
+	return true
+}
+
+// SessionKeys holds the result of one handshake.
+type SessionKeys struct {
+	ID SessionID
+	// early is known to whoever holds the listener's key.
+	early secret
+	// forward also depends on two keys that the handshake discarded.
+	forward secret
+}
+
+func (s *SessionKeys) newStreamKey(source *secret, number uint32) StreamKey {
+	return StreamKey{secret: source.derive(labelStream, uint64(number)), cacheIndex: uint32(s.ID) + 2*number}
+}
+
+// DeriveEarlyKey returns the key of a stream's FormHello segments.
+func (s *SessionKeys) DeriveEarlyKey(number uint32) StreamKey {
+	key := s.newStreamKey(&s.early, number)
+	key.cacheIndex++
+	return key
+}
+
+// DeriveKey returns the key of a stream's other segments. The handshake must be complete.
+func (s *SessionKeys) DeriveKey(number uint32) StreamKey { return s.newStreamKey(&s.forward, number) }
+
+// SealRefusal returns a FormRefusal segment. Its nonce is random, because a
+// listener keeps no counter for a stream that it has refused.
+func (s *SessionKeys) SealRefusal(number uint32, content []byte) []byte {
+	segment := make([]byte, 1+nonceSize, 1+nonceSize+len(content)+tagSize)
+	segment[0] = byte(FormRefusal)
+	rand.Read(segment[1:])
+	return s.early.derive(labelRefusal, uint64(number)).newCipher().Seal(segment, segment[1:], content, nil)
+}
+
+// OpenRefusal returns the content of a parsed FormRefusal, and whether it is authentic.
+func (s *SessionKeys) OpenRefusal(number uint32, envelope *Envelope) ([]byte, bool) {
+	if len(envelope.Body) < nonceSize {
+		return nil, false
+	}
+	aead := s.early.derive(labelRefusal, uint64(number)).newCipher()
+	content, err := aead.Open(nil, envelope.Body[:nonceSize], envelope.Body[nonceSize:], nil)
+	return content, err == nil
+}

@@ -1,0 +1,181 @@
+// Package secure authenticates two endpoints to each other and encrypts their
+// segments, without trusting any router. docs/encryption.md describes the protocol.
+//
+// The package performs no I/O. Unless a comment says otherwise, its types are
+// not safe for concurrent use.
+package secure
+
+import (
+	"bytes"
+	"crypto/rand"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const challengeSize = 16
+
+// Trust holds an endpoint's cluster time and signing keys. Both come from a
+// controller's signed answer to the endpoint's own nonce, so a router can
+// withhold them but cannot replay older ones.
+type Trust struct {
+	credentials func() *pki.Credentials
+	clock       clock.Clock
+	// keys is nil before the first answer.
+	keys *keySet
+	// answeredAt is the cluster time of the last answer, whose challenge was made at challengedAt.
+	answeredAt   time.Time
+	challengedAt clock.Instant
+}
+
+// keySet is immutable.
+type keySet struct {
+	hash    []byte
+	resolve token.KeyResolver
+}
+
+// Challenge holds the fields of one LoginRequest or KeysRequest.
+type Challenge struct {
+	Nonce      []byte
+	KeySetHash []byte
+
+	// keys is the set that KeySetHash names.
+	keys      *keySet
+	createdAt clock.Instant
+}
+
+// NewTrust returns a Trust that is not yet valid. source must count suspend.
+func NewTrust(credentials func() *pki.Credentials, source clock.Clock) *Trust {
+	return &Trust{credentials: credentials, clock: source}
+}
+
+// NewChallenge returns a challenge for a request that is about to be sent.
+func (t *Trust) NewChallenge() Challenge {
+	challenge := Challenge{Nonce: make([]byte, challengeSize), keys: t.keys, createdAt: t.clock.Now()}
+	rand.Read(challenge.Nonce)
+	if t.keys != nil {
+		challenge.KeySetHash = t.keys.hash
+	}
+	return challenge
+}
+
+// AcceptLogin verifies that encoded is this device's token and answers
+// challenge, and takes time and keys from it. certified may be nil.
+func (t *Trust) AcceptLogin(challenge Challenge, encoded string, certified *wirev1.CertifiedKeySet) (token.Session, error) {
+	keys, err := t.selectKeys(challenge, certified)
+	if err != nil {
+		return token.Session{}, err
+	}
+	credentials := t.credentials()
+	session, err := token.VerifySession(encoded, credentials.ClusterID, keys.resolve)
+	if err != nil {
+		return token.Session{}, err
+	}
+	if !session.PublicKey.Equal(credentials.PublicKey()) {
+		return token.Session{}, apierror.New(apierror.Unauthenticated, "session token of identity=%q is for another key", session.IdentityName)
+	}
+	if err := t.adoptAnswer(challenge, keys, session.Nonce, session.KeySetHash, session.IssuedAt); err != nil {
+		return token.Session{}, err
+	}
+	return session, nil
+}
+
+// AcceptKeys verifies that reply answers challenge, and takes time and keys from it.
+func (t *Trust) AcceptKeys(challenge Challenge, reply *wirev1.KeysReply) error {
+	keys, err := t.selectKeys(challenge, reply.GetKeySet())
+	if err != nil {
+		return err
+	}
+	statement, err := token.VerifyTimeStatement(reply.GetTime(), t.credentials().ClusterID, keys.resolve)
+	if err != nil {
+		return err
+	}
+	return t.adoptAnswer(challenge, keys, statement.Nonce, statement.KeySetHash, time.UnixMilli(statement.TimeMs))
+}
+
+func (t *Trust) selectKeys(challenge Challenge, certified *wirev1.CertifiedKeySet) (*keySet, error) {
+	if certified == nil && challenge.keys != nil {
+		return challenge.keys, nil
+	}
+	verified, err := token.VerifyKeySet(t.credentials(), certified)
+	if err != nil {
+		return nil, err
+	}
+	return &keySet{hash: token.HashKeySet(verified), resolve: token.NewKeyResolver(verified)}, nil
+}
+
+func (t *Trust) adoptAnswer(challenge Challenge, keys *keySet, nonce, keySetHash []byte, answeredAt time.Time) error {
+	if len(nonce) == 0 || !bytes.Equal(nonce, challenge.Nonce) {
+		return apierror.New(apierror.Unauthenticated, "the controller's answer has nonce=%x, expected %x", nonce, challenge.Nonce)
+	}
+	if !bytes.Equal(keySetHash, keys.hash) {
+		return apierror.New(apierror.Unauthenticated, "the controller's answer has key_set_hash=%x, expected %x", keySetHash, keys.hash)
+	}
+	if t.keys == nil || challenge.createdAt >= t.challengedAt {
+		t.keys = keys
+		t.answeredAt = answeredAt
+		t.challengedAt = challenge.createdAt
+	}
+	return nil
+}
+
+// Age returns the time since the keys were confirmed, or protocol.KeySetLifetime if they never were.
+func (t *Trust) Age() time.Duration {
+	if t.keys == nil {
+		return protocol.KeySetLifetime
+	}
+	return t.clock.Now().Sub(t.challengedAt)
+}
+
+// IsValid reports whether the keys were confirmed within protocol.KeySetLifetime.
+func (t *Trust) IsValid() bool { return t.Age() < protocol.KeySetLifetime }
+
+// ClusterTime returns an upper bound of cluster time, so a delayed answer never
+// extends a lifetime. Before the first answer it is far in the past.
+func (t *Trust) ClusterTime() time.Time { return t.answeredAt.Add(t.Age()) }
+
+// Verifier is a Trust at one moment. It is immutable, and safe for concurrent use.
+type Verifier struct {
+	ClusterID string
+	// Now is an upper bound of cluster time.
+	Now  time.Time
+	keys *keySet
+}
+
+// NewVerifier returns the present state, or UNKNOWN_KEY if t is not valid.
+func (t *Trust) NewVerifier() (Verifier, error) {
+	age := t.Age()
+	if age >= protocol.KeySetLifetime {
+		return Verifier{}, apierror.New(apierror.UnknownKey, "no controller has confirmed the signing keys within %s", protocol.KeySetLifetime)
+	}
+	return Verifier{ClusterID: t.credentials().ClusterID, Now: t.answeredAt.Add(age), keys: t.keys}, nil
+}
+
+// HasKey reports whether id is a committed signing key.
+func (v Verifier) HasKey(id token.KeyID) bool { return v.keys.resolve(id) != nil }
+
+// VerifyListener returns the content of an encoded, signed statement about a
+// listener of service. It does not check the expiry.
+func (t *Trust) VerifyListener(service string, encoded []byte) (*wirev1.ListenerStatement, error) {
+	verifier, err := t.NewVerifier()
+	if err != nil {
+		return nil, err
+	}
+	signed, err := token.ParseSigned(encoded)
+	if err != nil {
+		return nil, err
+	}
+	statement, err := token.VerifyListenerStatement(signed, verifier.ClusterID, verifier.keys.resolve)
+	if err != nil {
+		return nil, err
+	}
+	if statement.ServiceName != service {
+		return nil, apierror.New(apierror.Unauthenticated, "the listener's statement is for service=%q, expected %q", statement.ServiceName, service)
+	}
+	return statement, nil
+}

@@ -1,0 +1,78 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
+
+const (
+	// minBufferSize is what a buffer may hold however full the budget is, so that every stream makes progress.
+	minBufferSize = 1 << 10
+	// maxBufferSize bounds each direction's buffer at each end.
+	maxBufferSize = 4 << 20
+
+	// probeCost is the number of first transmissions that pay for one probe.
+	probeCost = 4
+	// probeRefillInterval is the time that pays for one probe, up to probeBurst of them.
+	probeRefillInterval = 50 * time.Millisecond
+	probeBurst          = 64
+	// maxEarnedProbes bounds the probes that past traffic can pay for.
+	maxEarnedProbes = 4096
+)
+
+// Budget is the memory of all streams of one endpoint.
+type Budget struct {
+	// Limit is in bytes.
+	Limit int64
+	used  int64
+}
+
+// Used returns the bytes that buffers occupy.
+func (b *Budget) Used() int64 { return b.used }
+
+// Account is one peer's use of a Budget, and its allowance of probes.
+//
+// No memory is reserved for an open window. A buffer may grow to a quarter of
+// what the budget has free beyond the account's own use, and data past that is
+// dropped and sent again. One account therefore never holds half of the budget,
+// and busy accounts, and the streams of each, converge on equal shares.
+type Account struct {
+	Budget *Budget
+	used   int64
+	// probeCredit is in first transmissions, as of refilledAt.
+	probeCredit int64
+	refilledAt  clock.Instant
+}
+
+func (a *Account) charge(size int) {
+	a.used += int64(size)
+	a.Budget.used += int64(size)
+}
+
+// computeBufferLimit returns the size up to which one buffer may grow now.
+func (a *Account) computeBufferLimit() int {
+	share := (a.Budget.Limit - a.Budget.used - a.used) / 4
+	return int(min(max(share, minBufferSize), maxBufferSize))
+}
+
+func (a *Account) recordTransmission() {
+	a.probeCredit = min(a.probeCredit+1, maxEarnedProbes*probeCost)
+}
+
+// takeProbe reports whether the account can pay for a probe, and charges it.
+func (a *Account) takeProbe(now clock.Instant) bool {
+	refillCount := int64(now.Sub(a.refilledAt) / probeRefillInterval)
+	if a.refilledAt == 0 {
+		refillCount = probeBurst
+	}
+	if refillCount > 0 {
+		a.probeCredit = max(a.probeCredit, min(a.probeCredit+refillCount*probeCost, probeBurst*probeCost))
+		a.refilledAt = now
+	}
+	if a.probeCredit < probeCost {
+		return false
+	}
+	a.probeCredit -= probeCost
+	return true
+}

@@ -1,0 +1,283 @@
+package stream
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+)
+
+// maxOpenDataSize bounds the data of a first open.
+const maxOpenDataSize = 32512
+
+// Output carries a Machine's segments. Its methods must not call the Machine.
+type Output interface {
+	// Transmit sends segment, which is valid during the call only. An open goes on both routes.
+	Transmit(now clock.Instant, route Route, flags protocol.Flags, segment Segment)
+	// ComputeOpenOverhead returns the most that Transmit adds to the data of an open.
+	ComputeOpenOverhead() int
+}
+
+// link is a Machine's relation to its circuit.
+//
+//	linkDetached --Open--> linkOpening --the host accepts--> linkAttached
+//	linkDetached --Attach (at a host)----------------------> linkAttached
+//	any --Detach--> linkDetached
+type link uint8
+
+const (
+	linkDetached link = iota
+	linkOpening
+	linkAttached
+)
+
+// Machine is one end of a stream. After any call the caller must call Flush,
+// and then Advance at Deadline.
+type Machine struct {
+	output  Output
+	account *Account
+	// routes is nil before the first circuit.
+	routes *Routes
+
+	sender   sender
+	receiver receiver
+	recovery recovery
+	latency  liveness.Estimator
+	// counter is that of the last segment sent.
+	counter uint64
+	// resetCause is the payload of FlagReset, and is empty unless this end has aborted.
+	resetCause string
+
+	link link
+	// route carries everything but probes and their answers.
+	route      Route
+	generation uint8
+	isAccepted bool
+	isHost     bool
+	// isStopped means that the stream has ended, and only repeats its last acknowledgment or its reset.
+	isStopped bool
+}
+
+// Initialize prepares m. It must not be copied afterwards.
+func (m *Machine) Initialize(output Output, account *Account, isHost bool) {
+	*m = Machine{output: output, account: account, isHost: isHost}
+	m.sender.limit = initialWindow
+	m.sender.congestion.restart()
+	m.receiver = receiver{limit: initialWindow, window: initialWindow, ackAt: clock.Never}
+	m.recovery.reset()
+}
+
+// Open sends a client's open on a new circuit, and repeats it until the host accepts.
+func (m *Machine) Open(now clock.Instant, routes *Routes, roundTrip time.Duration) {
+	sizeLimit := m.computeRepeatedOpenSize()
+	if m.counter == 0 {
+		sizeLimit = min(maxOpenDataSize, protocol.MaxOpenSize-m.output.ComputeOpenOverhead())
+	}
+	outgoing := Segment{Flags: FlagOpen}
+	if m.counter > 0 {
+		outgoing.Flags |= FlagPing
+	}
+	m.attach(routes, roundTrip, linkOpening)
+	m.generation++
+	m.sender.takeSegment(now, &outgoing, sizeLimit)
+	outgoing.Flags &^= FlagAckNow
+	m.account.recordTransmission()
+	m.transmitRequest(now, 0, outgoing)
+}
+
+// Attach moves a host's end to the circuit of an open that arrived on route.
+func (m *Machine) Attach(routes *Routes, route Route, roundTrip time.Duration) {
+	m.attach(routes, roundTrip, linkAttached)
+	m.route = route
+	// The client goes on only when it is answered.
+	if m.counter > 0 {
+		m.receiver.ackAt = 0
+	}
+}
+
+// attach assumes that everything in flight was lost.
+func (m *Machine) attach(routes *Routes, roundTrip time.Duration, state link) {
+	const defaultRoundTrip = 100 * time.Millisecond
+	if roundTrip <= 0 && !m.isHost {
+		roundTrip = defaultRoundTrip
+	}
+	m.routes = routes
+	m.link = state
+	m.latency = liveness.Estimator{}
+	m.latency.Observe(roundTrip)
+	m.sender.congestion.restart()
+	m.sender.rewind()
+	m.recovery.reset()
+}
+
+// Detach stops all output and timers until the next circuit.
+func (m *Machine) Detach() {
+	m.link = linkDetached
+	m.recovery.reset()
+}
+
+// Accept records that the host has accepted. A host tells the client at once,
+// except that its first answer to early data waits for a reply to travel with.
+func (m *Machine) Accept(now clock.Instant) {
+	m.isAccepted = true
+	if m.isHost && (m.counter > 0 || m.receiver.buffer.size() == 0) {
+		m.receiver.requestAck(now)
+	}
+}
+
+// IsAccepted reports whether the host has accepted the stream.
+func (m *Machine) IsAccepted() bool { return m.isAccepted }
+
+// Route returns the current route.
+func (m *Machine) Route() Route { return m.route }
+
+// IsAttached reports whether the stream has a circuit.
+func (m *Machine) IsAttached() bool { return m.link != linkDetached }
+
+// IsAnswered reports whether the host was heard on this circuit.
+func (m *Machine) IsAnswered() bool {
+	return m.link == linkAttached || (m.link == linkOpening && m.recovery.request == 0)
+}
+
+// IsNewest reports whether counter is above that of every segment received.
+func (m *Machine) IsNewest(counter uint64) bool { return counter > m.receiver.highestCounter }
+
+// MaxCounter returns the highest counter of either direction.
+func (m *Machine) MaxCounter() uint64 { return max(m.counter, m.receiver.highestCounter) }
+
+// Receive applies an authentic segment, which may be a replay. The caller handles FlagReset
+// afterwards, and removes a replayed datagram before. After an error it must abort the stream.
+func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) error {
+	if m.link == linkDetached {
+		return nil
+	}
+	isNewest := m.IsNewest(incoming.Counter)
+	if isNewest {
+		m.receiver.highestCounter = incoming.Counter
+		m.routes.recordArrival(now, route)
+	}
+	if m.isStopped {
+		m.answerAfterEnd(now, route, incoming)
+		return nil
+	}
+	if err := m.receiveAck(now, incoming, isNewest); err != nil {
+		return err
+	}
+	if incoming.Has(FlagAckNow) {
+		m.receiver.requestAck(now)
+	} else if incoming.Has(FlagAckSoon) || (incoming.Has(FlagOpen) && isNewest) {
+		m.receiver.requestAck(now.Add(ackDelay))
+	}
+	if flags&protocol.FlagMarked != 0 && len(incoming.Payload) > 0 && !incoming.Has(FlagDatagram) {
+		m.receiver.markCount++
+		m.receiver.requestAck(now)
+	}
+	switch {
+	case incoming.Has(FlagReset):
+	case incoming.Has(FlagDatagram):
+		m.receiver.storeDatagram(m.account, incoming.Payload)
+	case isNewest || !incoming.Has(FlagOpen) || incoming.Offset+uint64(len(incoming.Payload)) > m.receiver.received:
+		// The second copy of an open needs no acknowledgment of its own.
+		if err := m.receiver.receiveData(now, m.account, incoming); err != nil {
+			return err
+		}
+	}
+	m.updateRoute(now, route, incoming, isNewest)
+	if incoming.Has(FlagPing) {
+		m.transmit(now, route, protocol.FlagUrgent, Segment{Flags: FlagPong})
+	}
+	return nil
+}
+
+func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool) error {
+	sender := &m.sender
+	if incoming.Ack > sender.highest || incoming.Echo > m.counter {
+		return fmt.Errorf("%w: ack=%d sent=%d, echo=%d counter=%d", ErrProtocol, incoming.Ack, sender.highest, incoming.Echo, m.counter)
+	}
+	if incoming.Ack > sender.acked {
+		if sender.timedOffset != 0 && incoming.Ack >= sender.timedOffset {
+			sender.timedOffset = 0
+			// During a probe or an open, the acknowledgment may answer a later copy.
+			if m.recovery.probe == 0 && m.link == linkAttached {
+				m.latency.Observe(now.Sub(sender.timedAt))
+				m.routes.recordDelivery(m.route, sender.timedAt)
+			}
+		}
+		sender.advanceAck(m.account, incoming.Ack)
+		m.recovery.recordProgress()
+	}
+	if isNewest {
+		sender.limit = incoming.Ack + incoming.Window
+		if incoming.MarkCount != sender.congestion.markCount {
+			sender.congestion.markCount = incoming.MarkCount
+			sender.congestion.reduce(computeMarkFactor(&m.latency), sender.acked, sender.next)
+		}
+	}
+	isLossReported := incoming.Has(FlagGap) && incoming.GapRound == sender.round && incoming.Ack == sender.acked
+	if isLossReported && sender.flightSize() > 0 {
+		sender.congestion.reduce(0.5, sender.acked, sender.next)
+		sender.rewind()
+		m.recovery.recordProgress()
+	}
+	return nil
+}
+
+// transmit completes outgoing with the state of the incoming half, and sends it.
+func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags, outgoing Segment) {
+	m.counter++
+	outgoing.Counter = m.counter
+	outgoing.Round = m.sender.round
+	outgoing.Generation = m.generation
+	if m.isHost && m.isAccepted {
+		outgoing.Flags |= FlagAccepted
+	}
+	if m.resetCause != "" {
+		outgoing = Segment{Counter: m.counter, Flags: outgoing.Flags&(FlagAccepted|FlagOpen) | FlagReset, Payload: []byte(m.resetCause)}
+	}
+	m.receiver.fillAck(m.account, &outgoing)
+	m.output.Transmit(now, route, flags, outgoing)
+}
+
+// Flush sends what is due.
+func (m *Machine) Flush(now clock.Instant) {
+	if m.link == linkAttached && !m.isStopped {
+		m.sendPending(now)
+	}
+	m.updateTimeout(now)
+}
+
+func (m *Machine) sendPending(now clock.Instant) {
+	sender := &m.sender
+	if sender.flightSize() > 0 || sender.canSend() || now >= m.receiver.ackAt {
+		m.leaveFailedRoute(now)
+	}
+	for sender.canSend() && now >= sender.congestion.sendAt && !m.IsPeerClosed() {
+		var outgoing Segment
+		if sender.next == sender.highest {
+			m.account.recordTransmission()
+		}
+		if sender.flightSize() == 0 && m.recovery.request == 0 {
+			m.recovery.recordProgress()
+		}
+		sender.takeSegment(now, &outgoing, sender.congestion.computeSegmentSize())
+		sender.congestion.recordSegment(now, outgoing.sourceSize, m.latency.Smoothed())
+		m.transmit(now, m.route, 0, outgoing)
+	}
+	if now >= m.receiver.ackAt {
+		m.transmit(now, m.route, protocol.FlagUrgent, Segment{})
+	}
+}
+
+// Deadline returns when Advance is due, or clock.Never for an idle stream.
+func (m *Machine) Deadline() clock.Instant {
+	deadline := min(m.recovery.overdueAt, m.recovery.moveAt)
+	if m.link != linkAttached || m.isStopped {
+		return deadline
+	}
+	if m.sender.canSend() {
+		deadline = min(deadline, m.sender.congestion.sendAt)
+	}
+	return min(deadline, m.receiver.ackAt)
+}

@@ -1,0 +1,287 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+)
+
+const (
+	// overdueMargin is the least time beyond the round trip that an acknowledgment may take.
+	overdueMargin = ackDelay + 15*time.Millisecond
+	// moveMargin is the least time beyond the round trip that a ping's answer may take.
+	moveMargin = 10 * time.Millisecond
+	// maxProbeInterval bounds the backoff of probes for an overdue acknowledgment.
+	maxProbeInterval = 2 * time.Second
+	// maxIdleProbeInterval bounds the backoff of probes for a closed window.
+	maxIdleProbeInterval = 4 * time.Second
+	// maxRepairSize bounds the data that a probe repeats.
+	maxRepairSize = 1 << 10
+	// minUnansweredCount is the number of timeouts in a row before silence counts,
+	// so that a pause of this process does not end a stream.
+	minUnansweredCount = 4
+	// maxSharedProofs is the number of timeouts in a row that other streams' success can explain.
+	maxSharedProofs = 2
+	// forcedProbePeriod lets each eighth timeout probe without credit, so that silence always means something.
+	forcedProbePeriod = 8
+)
+
+// recovery finds out why an acknowledgment is overdue.
+//
+// It sends an urgent ping on the current route, and a small repair on another.
+// An answer on the current route means that data is queued or was dropped, and a
+// probe behind the data tells which. An answer only on the other route moves the stream.
+type recovery struct {
+	// overdueAt ends the wait that began at armedAt. It is clock.Never if nothing is awaited.
+	overdueAt clock.Instant
+	armedAt   clock.Instant
+	// silentSince is the later of the last segment's arrival and the start of the wait, or 0.
+	silentSince clock.Instant
+	// request is the counter of a segment without data whose echo is awaited, or 0.
+	request     uint64
+	requestedAt clock.Instant
+	// probe is the counter of the last probe until the current route answers it, or 0.
+	probe    uint64
+	probedAt clock.Instant
+	// moveAt is when the stream moves to candidate, which has answered. It is clock.Never otherwise.
+	moveAt    clock.Instant
+	candidate Route
+	// timeoutCount counts timeouts since the last progress, and unansweredCount since the last segment.
+	timeoutCount    uint8
+	unansweredCount uint8
+	// idleProbeCount counts probes of a closed window.
+	idleProbeCount uint8
+}
+
+func (r *recovery) reset() { *r = recovery{overdueAt: clock.Never, moveAt: clock.Never} }
+
+// recordProgress restarts the wait, without backoff.
+func (r *recovery) recordProgress() {
+	r.overdueAt = clock.Never
+	r.timeoutCount = 0
+	r.idleProbeCount = 0
+}
+
+func (r *recovery) cancelProbe() {
+	r.probe = 0
+	r.moveAt = clock.Never
+}
+
+// increment counts up, and then cycles so that routes still alternate.
+func increment(count *uint8) {
+	*count++
+	if *count == 0 {
+		*count = 128
+	}
+}
+
+// isAwaitingAnswer reports whether a segment is unanswered.
+func (m *Machine) isAwaitingAnswer() bool {
+	if m.isStopped {
+		return m.recovery.request != 0
+	}
+	return m.link == linkOpening || m.sender.flightSize() > 0 || m.recovery.request != 0
+}
+
+// updateTimeout starts or ends the wait for the peer.
+func (m *Machine) updateTimeout(now clock.Instant) {
+	r := &m.recovery
+	isAwaitingAnswer := m.isAwaitingAnswer()
+	isAwaitingWindow := m.sender.isBlocked() && !m.isStopped
+	if m.link == linkDetached || (!isAwaitingAnswer && !isAwaitingWindow) {
+		r.recordProgress()
+		r.silentSince = 0
+		return
+	}
+	if r.silentSince == 0 {
+		r.silentSince = now
+	}
+	if r.overdueAt != clock.Never {
+		return
+	}
+	timeout := m.latency.Timeout(overdueMargin)
+	backoff := min(timeout<<min(r.timeoutCount, 8), maxProbeInterval)
+	if !isAwaitingAnswer {
+		backoff = min(timeout<<min(r.idleProbeCount+1, 8), maxIdleProbeInterval)
+	}
+	r.armedAt = now
+	r.overdueAt = now.Add(max(timeout, backoff))
+}
+
+// MeasureSilence returns for how long the peer has left repeated probes unanswered, or 0.
+func (m *Machine) MeasureSilence(now clock.Instant) time.Duration {
+	if m.recovery.unansweredCount < minUnansweredCount || m.recovery.silentSince == 0 {
+		return 0
+	}
+	return now.Sub(m.recovery.silentSince)
+}
+
+// SilentSince returns the later of the last segment's arrival and the start of the wait for one.
+func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
+
+// UnansweredCount returns the timeouts since the peer was last heard.
+func (m *Machine) UnansweredCount() int { return int(m.recovery.unansweredCount) }
+
+// Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
+func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
+	r := &m.recovery
+	if now >= r.moveAt {
+		m.routes.RecordFailure(now, m.route)
+		m.move(r.candidate, m.generation+1)
+	}
+	if now < r.overdueAt {
+		return false
+	}
+	r.overdueAt = clock.Never
+	if !m.isAwaitingAnswer() {
+		r.idleProbeCount = min(r.idleProbeCount+1, 8)
+		m.leaveFailedRoute(now)
+		m.transmitRequest(now, 0, Segment{Flags: FlagAckNow, Offset: m.sender.next})
+		return false
+	}
+	if r.moveAt != clock.Never || m.leaveFailedRoute(now) {
+		return false
+	}
+	increment(&r.timeoutCount)
+	increment(&r.unansweredCount)
+	isRouteProven := m.link == linkAttached && m.routes[m.route].provenAt > r.armedAt && r.unansweredCount <= maxSharedProofs
+	switch {
+	case !m.account.takeProbe(now) && r.unansweredCount%forcedProbePeriod != 0:
+	case m.link == linkOpening:
+		outgoing := Segment{Flags: FlagOpen | FlagPing}
+		m.sender.fillSegment(&outgoing, m.sender.acked, m.computeRepeatedOpenSize())
+		m.transmit(now, m.route, 0, outgoing)
+	case isRouteProven:
+		m.sendLossProbe(now)
+	default:
+		m.probeRoutes(now)
+	}
+	return !isRouteProven
+}
+
+// computeRepeatedOpenSize returns the data that an open can carry and still take both routes.
+func (m *Machine) computeRepeatedOpenSize() int {
+	return min(max(0, protocol.MaxDuplicatedOpenSize-m.output.ComputeOpenOverhead()), maxRepairSize)
+}
+
+// transmitRequest sends outgoing on the current route, and awaits its echo.
+func (m *Machine) transmitRequest(now clock.Instant, flags protocol.Flags, outgoing Segment) {
+	m.transmit(now, m.route, flags, outgoing)
+	m.recovery.request = m.counter
+	m.recovery.requestedAt = now
+}
+
+// sendLossProbe queues an empty segment behind the data. It draws FlagGap if some is missing.
+func (m *Machine) sendLossProbe(now clock.Instant) {
+	m.transmit(now, m.route, 0, Segment{Flags: FlagAckNow, Offset: m.sender.next})
+}
+
+// probeRoutes sends the ping last, so that an idle peer that gets both stays on the current route.
+func (m *Machine) probeRoutes(now clock.Instant) {
+	r := &m.recovery
+	r.probe = m.counter + 1
+	r.probedAt = now
+	if alternate := m.routes.Select(m.route, int(r.timeoutCount-1)); alternate != m.route {
+		repair := Segment{Flags: FlagPing}
+		flags := protocol.FlagRepair | protocol.FlagUrgent
+		// Data is repeated until the current route first answers. From then on it is known to be queued.
+		if m.sender.flightSize() > 0 && !m.isStopped && r.timeoutCount == r.unansweredCount {
+			m.sender.fillSegment(&repair, m.sender.acked, min(maxRepairSize, m.sender.flightSize()))
+			flags = protocol.FlagRepair
+		}
+		m.transmit(now, alternate, flags, repair)
+	}
+	m.transmit(now, m.route, protocol.FlagUrgent, Segment{Flags: FlagPing})
+}
+
+// updateRoute applies what a segment's arrival on route says about the peer and the routes.
+func (m *Machine) updateRoute(now clock.Instant, route Route, incoming *Segment, isNewest bool) {
+	r := &m.recovery
+	if isNewest {
+		r.silentSince = now
+		r.unansweredCount = 0
+	}
+	if r.request != 0 && incoming.Echo >= r.request {
+		m.completeRequest(now, incoming)
+	}
+	switch lead := int8(incoming.Generation - m.generation); {
+	case m.link == linkOpening:
+		m.handleOpenAnswer(route, incoming, isNewest)
+	case isNewest && lead > 0 && route != m.route:
+		m.move(route, incoming.Generation)
+	case isNewest && lead > 0:
+		m.generation = incoming.Generation
+	case incoming.Has(FlagPong):
+		if r.probe != 0 && incoming.Echo >= r.probe {
+			m.handlePong(now, route)
+		}
+	case isNewest && lead == 0 && route != m.route && m.sender.flightSize() == 0:
+		// Nothing can be reordered, so the route that has just worked is the better choice.
+		m.route = route
+		r.cancelProbe()
+	}
+}
+
+func (m *Machine) completeRequest(now clock.Instant, incoming *Segment) {
+	r := &m.recovery
+	if incoming.Echo == r.request || r.timeoutCount == 0 {
+		m.latency.Observe(now.Sub(r.requestedAt))
+	}
+	r.request = 0
+	r.timeoutCount = 0
+	r.overdueAt = clock.Never
+}
+
+func (m *Machine) handleOpenAnswer(route Route, incoming *Segment, isNewest bool) {
+	if !isNewest || m.recovery.request != 0 {
+		return
+	}
+	m.route = route
+	if !incoming.Has(FlagAccepted) {
+		// The host's application is deciding. The open is repeated only in case its verdict gets lost.
+		m.recovery.timeoutCount = max(m.recovery.timeoutCount, 2)
+		return
+	}
+	m.link = linkAttached
+	m.recovery.recordProgress()
+}
+
+func (m *Machine) handlePong(now clock.Instant, route Route) {
+	r := &m.recovery
+	m.routes.recordDelivery(route, r.probedAt)
+	if route == m.route {
+		r.cancelProbe()
+		if m.sender.flightSize() > 0 {
+			m.sendLossProbe(now)
+		}
+		return
+	}
+	if r.moveAt == clock.Never {
+		r.candidate = route
+		r.moveAt = r.probedAt.Add(max(now.Sub(r.probedAt), m.latency.Minimum())*5/4 + moveMargin)
+	}
+}
+
+// leaveFailedRoute moves the stream if its route is known to have failed and another is not.
+func (m *Machine) leaveFailedRoute(now clock.Instant) (hasMoved bool) {
+	if m.link != linkAttached || !m.routes.HasFailed(now, m.route) {
+		return false
+	}
+	alternate := m.routes.Select(m.route, 0)
+	if m.routes.HasFailed(now, alternate) {
+		return false
+	}
+	m.move(alternate, m.generation+1)
+	return true
+}
+
+// move makes route current, and assumes that everything in flight was lost.
+func (m *Machine) move(route Route, generation uint8) {
+	m.route = route
+	m.generation = generation
+	m.sender.congestion.restart()
+	m.sender.rewind()
+	m.recovery.cancelProbe()
+	m.recovery.recordProgress()
+}
