@@ -16,14 +16,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
 // Options may be zero.
 type Options struct {
 	// Controller is the only HOST:PORT to use, if set.
 	Controller string
-	Network    wire.Network
+	Network    transport.Network
 	// ReadIDToken returns the ID token that a staff identity sends with each request, or "".
 	ReadIDToken func() string
 }
@@ -76,7 +76,7 @@ func newClient(addresses []string, config *tls.Config, options Options) (*Client
 		}
 	}
 	if options.Network == nil {
-		options.Network = wire.TCP{}
+		options.Network = transport.TCP{}
 	}
 	lifetime, disconnect := context.WithCancel(context.Background())
 	c := &Client{state: &state{}, pool: &pool{}, disconnect: disconnect}

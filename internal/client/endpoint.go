@@ -16,7 +16,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 
@@ -192,7 +192,7 @@ func (m *silenceMonitor) isSilent() bool {
 }
 
 type observedNetwork struct {
-	wire.Network
+	transport.Network
 	endpoint *endpoint
 }
 

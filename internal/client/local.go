@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
 // localAddress names the controller of a local socket in URLs and errors.
@@ -14,7 +14,7 @@ const localAddress = "localhost:0"
 
 // localNetwork connects every address to the socket in a data directory.
 type localNetwork struct {
-	wire.Network
+	transport.Network
 	dataDirectory string
 }
 

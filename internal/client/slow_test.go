@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // slowNetwork delays the TCP connect, and everything that the client sends, by roundTrip.
 type slowNetwork struct {
-	wire.TCP
+	transport.TCP
 	roundTrip time.Duration
 }
 

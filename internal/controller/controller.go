@@ -32,7 +32,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -46,7 +46,7 @@ type Options struct {
 	// Credentials is read from Config.CredentialsFile if nil.
 	Credentials *pki.Credentials
 	// Network carries everything but metrics and the local socket.
-	Network wire.Network
+	Network transport.Network
 	Clock   clock.Clock
 	FS      vfs.FS
 	Logger  *slog.Logger
@@ -80,7 +80,7 @@ type Controller struct {
 
 // Start returns once the controller listens. It may not be ready yet.
 func Start(options Options) (*Controller, error) {
-	options.Network = cmp.Or[wire.Network](options.Network, wire.TCP{})
+	options.Network = cmp.Or[transport.Network](options.Network, transport.TCP{IsDirect: true})
 	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.Config.AdvertiseAddress = cmp.Or(options.Config.AdvertiseAddress, options.Config.ListenAddress)

@@ -15,7 +15,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
 	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
 const (
@@ -28,11 +29,11 @@ const (
 	idleTimeout     = 90 * time.Second
 )
 
-var protocols = []string{wire.ProtocolControl, wire.ProtocolPeer, pki.ProtocolHTTP2, pki.ProtocolHTTP1}
+var protocols = []string{protocol.Control, protocol.Peer, pki.ProtocolHTTP2, pki.ProtocolHTTP1}
 
 // serveHTTP serves listener until the controller closes.
 func (c *Controller) serveHTTP(listener net.Listener, server *http.Server) {
-	server.ReadHeaderTimeout, server.ReadTimeout, server.IdleTimeout = wire.HandshakeTimeout, transferTimeout, idleTimeout
+	server.ReadHeaderTimeout, server.ReadTimeout, server.IdleTimeout = transport.HandshakeTimeout, transferTimeout, idleTimeout
 	server.MaxHeaderBytes = maxHeaderSize
 	server.ErrorLog = slog.NewLogLogger(c.options.Logger.Handler(), slog.LevelDebug)
 	c.closers = append(c.closers, func() { _ = server.Close() })
@@ -67,11 +68,11 @@ func (c *Controller) startListener() (err error) {
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.serverTLS.Load(), nil },
 	}
 	c.workers.Go(func() {
-		wire.ServeTLS(wire.ReplyListener{Listener: c.listener}, config, func(conn *tls.Conn) {
+		transport.ServeTLS(c.listener, config, func(conn *tls.Conn) {
 			switch conn.ConnectionState().NegotiatedProtocol {
-			case wire.ProtocolControl:
+			case protocol.Control:
 				c.gateway.Load().ServeConn(conn)
-			case wire.ProtocolPeer:
+			case protocol.Peer:
 				c.node.HandleConn(conn)
 			default:
 				peer, err := c.credentials.Load().VerifyPeer(conn.ConnectionState())

@@ -12,7 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultfs"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -20,7 +20,7 @@ import (
 // stallingNetwork counts dials. Once stalled, a dial blocks until release is
 // closed, whatever its context says, so that retry loops stop counting.
 type stallingNetwork struct {
-	wire.TCP
+	transport.TCP
 	stalled   atomic.Bool
 	release   <-chan struct{}
 	dialCount atomic.Uint64

@@ -12,7 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
@@ -86,11 +86,11 @@ func (c *Controller) buildRecordBatch() *apiv1.Transaction {
 // shareBlocks uses a connection of its own, because calls are rare.
 func (c *Controller) shareBlocks(ctx context.Context, peer *apiv1.Controller, blocks *apiv1.PendingBlocks) (*apiv1.ShareBlocksResponse, error) {
 	config := c.credentials.Load().ClientTLS(pki.ProtocolHTTP1, pki.RoleController)
-	transport := &http.Transport{
+	httpTransport := &http.Transport{
 		DisableKeepAlives: true,
 		DialTLSContext: func(context.Context, string, string) (net.Conn, error) {
-			return wire.DialTLS(ctx, c.options.Network, peer.Address, config)
+			return transport.DialTLS(ctx, c.options.Network, peer.Address, config)
 		},
 	}
-	return apiv1connect.NewBlockServiceClient(&http.Client{Transport: transport}, "https://"+peer.Address).ShareBlocks(ctx, blocks)
+	return apiv1connect.NewBlockServiceClient(&http.Client{Transport: httpTransport}, "https://"+peer.Address).ShareBlocks(ctx, blocks)
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
@@ -176,7 +176,7 @@ func TestStalledConnectionsAreClosed(t *testing.T) {
 	withoutRequest := must(tls.Dial("tcp", address, c.plan.Admin.ClientTLS(pki.ProtocolHTTP1, pki.RoleController)))
 	must(c.admin.Login(t.Context(), ""))
 	for name, conn := range map[string]net.Conn{"no handshake": withoutHandshake, "no request": withoutRequest} {
-		_ = conn.SetReadDeadline(time.Now().Add(3 * wire.HandshakeTimeout))
+		_ = conn.SetReadDeadline(time.Now().Add(3 * transport.HandshakeTimeout))
 		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s: the connection is still open", name)
 		}

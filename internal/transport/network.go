@@ -14,10 +14,16 @@ type Network interface {
 }
 
 // TCP is the real Network. Protocols have their own heartbeats, so TCP keepalive is off.
-type TCP struct{}
+type TCP struct {
+	// IsDirect ignores the HTTP proxy that the environment selects.
+	IsDirect bool
+}
 
-// Dial connects to address, through the HTTP proxy that the environment selects.
-func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+// Dial connects to address.
+func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if t.IsDirect {
+		return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	}
 	return netdial.Dial(ctx, address)
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -39,9 +40,7 @@ func (s *testScheduler) add(flow protocol.Flow, flags protocol.Flags, size, coun
 	}
 	for range count {
 		payload := s.enqueue(newCircuitKey(flow, flags), queuedFrame{frameType: protocol.FrameRouted, flags: flags, queuedAt: s.now}, size, testQuantum)
-		for index := range payload {
-			payload[index] = byte(slices.Index(s.flows, flow))
-		}
+		copy(payload, bytes.Repeat([]byte{byte(slices.Index(s.flows, flow))}, size))
 	}
 }
 

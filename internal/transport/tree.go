@@ -78,7 +78,8 @@ type node struct {
 
 	// tiers holds the first child of each tier.
 	tiers [tierCount]*node
-	// debts holds the bytes that each tier has sent ahead of its ratio.
+	// debts holds the bytes that each tier has sent ahead of its ratio. Only the last
+	// chunk of a lower tier can make it negative.
 	debts [tierCount - 1]int
 
 	// head and tail are the queue of a node at levelCircuit.
@@ -163,7 +164,7 @@ func (n *node) charge(size int) {
 		for tier := range debts {
 			switch {
 			case tier < n.tier:
-				debts[tier] = max(0, debts[tier]-size*ratios[tier])
+				debts[tier] = max(0, debts[tier]) - size*ratios[tier]
 			case tier == n.tier && n.parent.hasChildBelow(tier):
 				debts[tier] += size
 			}

@@ -12,7 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -153,7 +153,7 @@ func (s *Server) selectRouters(snapshot *store.Snapshot, identity ids.Identity, 
 		if presence.Address == "" || !current.Allows(&decision.Access{Client: decision.NewParty(&committed), Ingress: presence.ID}) {
 			continue
 		}
-		entry := candidate{name: router.GetName(), address: presence.Address, hash: wire.HashCircuit(uint64(identity), uint64(presence.ID))}
+		entry := candidate{name: router.GetName(), address: presence.Address, hash: protocol.HashCircuit(uint64(identity)<<32 | uint64(presence.ID))}
 		switch {
 		case !presence.Alive:
 			entry.penalty = 3

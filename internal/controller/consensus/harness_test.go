@@ -21,7 +21,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -140,7 +141,7 @@ func (m *testMember) listen() {
 		_ = m.listener.Close()
 	}
 	m.listener = listener
-	go wire.ServeTLS(listener, m.credentials.ServerTLS(wire.ProtocolPeer), func(conn *tls.Conn) {
+	go transport.ServeTLS(listener, m.credentials.ServerTLS(protocol.Peer), func(conn *tls.Conn) {
 		if node := m.node(); node != nil {
 			node.HandleConn(conn)
 		}

@@ -11,7 +11,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	nodetransport "github.com/wirrin-logistics/holdfast/internal/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -118,7 +119,7 @@ func TestPeerConnectionNeedsCommittedKeys(t *testing.T) {
 		{"controller with other keys", otherKeys, false},
 		{"identity with the controller's ID and key", device, false},
 	} {
-		secured, err := wire.DialTLS(t.Context(), wire.TCP{}, server.object.Address, testCase.credentials.ClientTLS(wire.ProtocolPeer, pki.RoleController))
+		secured, err := nodetransport.DialTLS(t.Context(), nodetransport.TCP{}, server.object.Address, testCase.credentials.ClientTLS(protocol.Peer, pki.RoleController))
 		requireNoError(t, err)
 		hello, err := transport.AppendMessage(nil, &peerv1.Hello{Lane: peerv1.Lane_LANE_SNAPSHOT})
 		requireNoError(t, err)

@@ -27,7 +27,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	nodetransport "github.com/wirrin-logistics/holdfast/internal/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -71,7 +71,7 @@ type Options struct {
 	QueryRouters func(context.Context) map[ids.Router]*wirev1.WitnessReport
 	// MinCheckpointSize is the least log growth between two snapshots. It defaults to 16 MiB.
 	MinCheckpointSize int
-	Network           wire.Network
+	Network           nodetransport.Network
 	Clock             clock.Clock
 	FS                vfs.FS
 	Logger            *slog.Logger
@@ -115,7 +115,7 @@ func newRandom() *rand.Rand {
 
 // Start returns once the state on disk is published. It never bootstraps a cluster.
 func Start(options Options) (*Node, error) {
-	options.Network = cmp.Or[wire.Network](options.Network, wire.TCP{})
+	options.Network = cmp.Or[nodetransport.Network](options.Network, nodetransport.TCP{IsDirect: true})
 	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	directory, err := storage.Open(selectFS(options.FS), options.DataDirectory)
@@ -194,7 +194,7 @@ func (n *Node) openSnapshot(epochTag uint64) (io.ReadCloser, error) {
 	return n.directory.OpenSnapshot(current.snapshotIndex)
 }
 
-// HandleConn serves a connection that negotiated wire.ProtocolPeer until it ends, and closes it.
+// HandleConn serves a connection that negotiated protocol.Peer until it ends, and closes it.
 func (n *Node) HandleConn(conn *tls.Conn) { n.transport.HandleConn(conn) }
 
 // SetCredentials replaces the certificates for later connections. The keys stay the same.

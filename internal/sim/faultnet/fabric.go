@@ -1,4 +1,4 @@
-// Package faultnet gives each simulated node a wire.Network over real sockets,
+// Package faultnet gives each simulated node a transport.Network over real sockets,
 // with delay, loss, bandwidth limits, cuts and silent death.
 //
 // A writer stamps each write with its clock and sends it at once. The reader

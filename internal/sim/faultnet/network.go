@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
-// Network is the wire.Network of one start of one node.
+// Network is the transport.Network of one start of one node.
 type Network struct {
 	fabric *Fabric
 	id     NodeID
@@ -106,7 +106,7 @@ func (n *Network) dialSocket(ctx context.Context, address string, peer NodeID) (
 	if n.isKilled() {
 		return nil, net.ErrClosed
 	}
-	socket, err := wire.TCP{}.Dial(ctx, address)
+	socket, err := transport.TCP{IsDirect: true}.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +162,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	if n.killed {
 		return nil, net.ErrClosed
 	}
-	socket, err := wire.TCP{}.Listen(address)
+	socket, err := transport.TCP{}.Listen(address)
 	if err != nil {
 		return nil, err
 	}

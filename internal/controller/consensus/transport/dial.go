@@ -10,7 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
@@ -18,7 +18,7 @@ import (
 const snapshotIdleTimeout = 5 * time.Second
 
 func (t *Transport) dialTLS(ctx context.Context, address string) (*tls.Conn, error) {
-	config := t.credentials.Load().ClientTLS(wire.ProtocolPeer, pki.RoleController)
+	config := t.credentials.Load().ClientTLS(protocol.Peer, pki.RoleController)
 	secured, _, err := netdial.DialTLS(ctx, t.options.Network.Dial, address, config, dialTimeout)
 	return secured, err
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -39,7 +39,7 @@ const (
 type Options struct {
 	Credentials      *pki.Credentials
 	AdvertiseAddress string
-	Network          wire.Network
+	Network          transport.Network
 	Logger           *slog.Logger
 	// Joining means that there is no committed state to check peers against.
 	// Until FinishJoining, a certificate of the cluster's CA then admits an unknown controller.
