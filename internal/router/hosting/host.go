@@ -1,171 +1,167 @@
 // Package hosting ends streams inside the router, for the terminators that the
-// configuration gives it, and connects each to its TCP target.
+// configuration gives it, and connects each to its target.
 package hosting
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/driver"
-	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
-	"github.com/wirrin-logistics/holdfast/internal/stream"
-	"github.com/wirrin-logistics/holdfast/internal/tunnel"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const connectTimeout = 2 * time.Second
-
-type terminator struct {
-	config   *wirev1.HostedTerminator
-	acceptor *stream.Acceptor
+// Router is the Host's connection to the router that it runs in. Its methods
+// are called with the Host's lock held, and must copy what they keep.
+type Router interface {
+	// SendFrame sends header and body as one FrameRouted.
+	SendFrame(flags protocol.Flags, header, body []byte)
+	// SendMessage sends a keys, path or unbind message.
+	SendMessage(message *wirev1.DeviceMessage)
+	// Announce binds a terminator, or changes whether it is online.
+	Announce(presence *wirev1.Presence)
 }
 
-// event is a message or a segment from the circuit tables.
-type event struct {
-	message *wirev1.EdgeMessage
-	channel uint64
-	segment []byte
+// Options holds a Host's dependencies.
+type Options struct {
+	Credentials func() *pki.Credentials
+	Clock       clock.Clock
+	// Network reaches the targets.
+	Network transport.Network
+	Logger  *slog.Logger
+	Router  Router
 }
 
 // Host is an in-process device. It is safe for concurrent use.
 type Host struct {
-	ctx      context.Context
-	circuits *driver.Driver
-	network  wire.Network
-	logger   *slog.Logger
-	device   ownership.Device
-	events   *driver.Queue[event]
-	// attachments is used only by the goroutine of events.
-	attachments map[uint64]*stream.Attachment
+	ctx     context.Context
+	cancel  context.CancelFunc
+	options Options
 
-	// mutex precedes the locks of the circuit tables.
-	mutex       sync.Mutex
-	terminators map[ids.Binding]*terminator
+	// driver guards the fields below. Lock order: driver, then the router's locks.
+	driver   *endpoint.Driver
+	endpoint *endpoint.Endpoint
+	keys     keyRefresher
+	// configured is the last configuration. terminators also holds removed ones that still have streams.
+	configured  []*wirev1.HostedTerminator
+	terminators []*terminator
+	// restoreTimer starts the terminators again that the router has withdrawn.
+	restoreTimer  clock.Timer
+	lastRequestID uint64
 }
 
-// NewHost returns a Host with no terminators. Its streams abort when ctx ends.
-func NewHost(ctx context.Context, circuits *driver.Driver, network wire.Network, logger *slog.Logger) *Host {
-	host := &Host{
-		ctx: ctx, circuits: circuits, network: network, logger: logger,
-		attachments: map[uint64]*stream.Attachment{}, terminators: map[ids.Binding]*terminator{},
-	}
-	host.device.Endpoint = host
-	host.events = driver.NewQueue(host.handleEvent)
-	return host
+// New returns a Host with no terminators. It closes when ctx ends.
+func New(ctx context.Context, options Options) *Host {
+	h := &Host{options: options, driver: endpoint.NewDriver()}
+	h.ctx, h.cancel = context.WithCancel(ctx)
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	h.endpoint = endpoint.New(endpoint.Config{
+		Credentials: options.Credentials,
+		Clock:       options.Clock,
+		Timers:      h.driver.Timers(),
+		Random:      random,
+		Offload:     h.driver.Offload,
+		RefreshKeys: h.keys.sendRequest,
+	})
+	h.keys.initialize(h, random)
+	h.restoreTimer.Fire = h.applyConfiguration
+	context.AfterFunc(h.ctx, h.Close)
+	return h
 }
 
 // Configure replaces the set of terminators. Streams of removed ones continue.
 func (h *Host) Configure(config *wirev1.RouterConfig) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	added := slices.Clone(config.Hosted)
-	for binding, existing := range h.terminators {
-		if index := slices.IndexFunc(added, existing.config.EqualVT); index >= 0 {
+	h.driver.Lock()
+	defer h.driver.Unlock()
+	h.configured = config.GetHosted()
+	h.applyConfiguration(h.driver.Now())
+}
+
+func (h *Host) applyConfiguration(now clock.Instant) {
+	if h.ctx.Err() != nil {
+		return
+	}
+	added := slices.Clone(h.configured)
+	for _, existing := range slices.Clone(h.terminators) {
+		if existing.isRemoved {
+			continue
+		}
+		if index := slices.IndexFunc(added, existing.hasSameTarget); index >= 0 {
+			existing.config.Store(added[index])
 			added = slices.Delete(added, index, index+1)
 		} else {
-			h.circuits.Unbind(&h.device, binding)
-			delete(h.terminators, binding)
+			existing.remove(now)
 		}
+	}
+	if len(added) > 0 {
+		h.keys.start(now)
 	}
 	for _, hosted := range added {
-		binding := rand.Uint64() | 1
-		h.terminators[ids.Binding(binding)] = &terminator{config: hosted, acceptor: stream.NewAcceptor(hosted.Name)}
-		presence := &wirev1.Presence{ServiceId: hosted.ServiceId, Instance: hosted.Name, Binding: binding}
-		if err := h.circuits.Bind(&h.device, presence, config.Index); err != nil {
-			h.logger.Error("terminator is not hosted", "terminator", hosted.Name, "error", err)
+		if err := h.startTerminator(now, hosted); err != nil {
+			h.options.Logger.Error("terminator is not hosted", "terminator", hosted.Name, "error", err)
 		}
 	}
 }
 
-// SendSegment drops the segment if the queue is full.
-func (h *Host) SendSegment(channel uint64, segment []byte) {
-	h.events.Offer(event{channel: channel, segment: bytes.Clone(segment)}, len(segment)+1)
-}
-
-// SendMessage queues message. Each circuit causes only a few.
-func (h *Host) SendMessage(message *wirev1.EdgeMessage) {
-	h.events.Offer(event{message: message.CloneVT()}, 0)
-}
-
-func (h *Host) handleEvent(received event) {
-	switch body := received.message.GetBody().(type) {
-	case nil:
-		if attachment := h.attachments[received.channel]; attachment != nil {
-			attachment.HandleSegment(received.segment)
-		}
-	case *wirev1.EdgeMessage_Incoming:
-		h.handleIncoming(body.Incoming)
-	case *wirev1.EdgeMessage_PathChanged:
-		if attachment := h.attachments[body.PathChanged.Channel]; attachment != nil {
-			attachment.HandlePathChange()
-		}
-	case *wirev1.EdgeMessage_Close:
-		if attachment := h.attachments[body.Close.Channel]; attachment != nil {
-			delete(h.attachments, body.Close.Channel)
-			attachment.HandleClose(apierror.FromProto(body.Close.Error))
-		}
+// HandleFrame applies a FrameRouted. It does not retain frame.
+func (h *Host) HandleFrame(flags protocol.Flags, frame []byte) {
+	h.driver.Lock()
+	defer h.driver.Unlock()
+	if err := h.endpoint.HandleRouted(h.driver.Now(), flags, frame); err != nil {
+		h.options.Logger.Debug("dropped a frame for a hosted terminator", "error", err)
 	}
 }
 
-func (h *Host) handleIncoming(incoming *wirev1.Incoming) {
-	opened := circuit{host: h, channel: incoming.Channel}
-	h.mutex.Lock()
-	target := h.terminators[ids.Binding(incoming.Binding)]
-	h.mutex.Unlock()
-	if target == nil {
-		opened.Close(apierror.New(apierror.Rejected, "the terminator was removed"))
+// HandleMessage applies a reply to Router.SendMessage, lost_routers or unbound.
+func (h *Host) HandleMessage(message *wirev1.EdgeMessage) {
+	h.driver.Lock()
+	defer h.driver.Unlock()
+	now := h.driver.Now()
+	switch body := message.Body.(type) {
+	case *wirev1.EdgeMessage_Keys, *wirev1.EdgeMessage_Error:
+		h.keys.handleReply(now, message)
+	case *wirev1.EdgeMessage_Path:
+		for _, each := range slices.Clone(h.terminators) {
+			each.listener.HandlePathReply(now, body.Path)
+		}
+	case *wirev1.EdgeMessage_LostRouters:
+		h.endpoint.HandleLostRouters(now, body.LostRouters)
+	case *wirev1.EdgeMessage_Unbound:
+		h.handleUnbound(now, body.Unbound)
+	}
+}
+
+func (h *Host) handleUnbound(now clock.Instant, unbound *wirev1.Unbind) {
+	index := slices.IndexFunc(h.terminators, func(each *terminator) bool { return uint64(each.listener.Binding()) == unbound.Binding })
+	if index < 0 {
 		return
 	}
-	peer := stream.Peer{Identity: ids.Identity(incoming.IdentityId), Name: incoming.IdentityName}
-	attachment, conn, err := target.acceptor.HandleOpen(opened, peer, incoming.Segment)
-	if err != nil {
-		opened.Close(err)
-		return
+	h.terminators[index].close(now, apierror.New(apierror.PermissionDenied, "the router withdrew the terminator: %s", unbound.GetError().GetMessage()))
+	h.driver.Timers().ScheduleBy(&h.restoreTimer, now.Add(protocol.HeartbeatInterval))
+}
+
+// Close resets every stream. It is idempotent.
+func (h *Host) Close() {
+	h.cancel()
+	h.driver.Lock()
+	for len(h.terminators) > 0 {
+		h.terminators[0].close(h.driver.Now(), net.ErrClosed)
 	}
-	h.attachments[incoming.Channel] = attachment
-	if conn != nil {
-		go h.connectTarget(conn, target.config)
-	}
+	h.driver.Unlock()
+	h.driver.Close()
 }
 
-func (h *Host) connectTarget(conn *stream.Conn, config *wirev1.HostedTerminator) {
-	ctx, cancel := context.WithTimeout(h.ctx, connectTimeout)
-	target, err := h.network.Dial(ctx, config.Target)
-	cancel()
-	if err != nil {
-		h.logger.Warn("target is unreachable", "terminator", config.Name, "error", err)
-		conn.Reject("the target is unreachable")
-		return
-	}
-	conn.Accept()
-	defer context.AfterFunc(h.ctx, func() { tunnel.Abort(conn) })()
-	// Pipe has passed any error on to both ends.
-	_ = tunnel.Pipe(conn, target)
-}
-
-// circuit is a stream's view of one channel.
-type circuit struct {
-	host    *Host
-	channel uint64
-}
-
-func (c circuit) SendSegment(header, payload []byte) {
-	c.host.circuits.SendSegment(&c.host.device, c.channel, slices.Concat(header, payload))
-}
-
-// ReportStall does nothing, because only the ingress repairs a circuit.
-func (c circuit) ReportStall() {}
-
-func (c circuit) Close(cause error) {
-	c.host.circuits.CloseChannel(&c.host.device, c.channel, apierror.ToProto(cause))
-	// The attachment ignores this event, which only removes it from the table.
-	c.host.device.SendClose(c.channel, nil)
+// sendRequest sends message with a new request ID, and returns the ID.
+func (h *Host) sendRequest(message *wirev1.DeviceMessage) uint64 {
+	h.lastRequestID++
+	message.RequestId = h.lastRequestID
+	h.options.Router.SendMessage(message)
+	return h.lastRequestID
 }

@@ -1,0 +1,163 @@
+package hosting
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// terminator is one HostedTerminator's listener and target.
+type terminator struct {
+	host *Host
+	// config changes only in its addresses and ports.
+	config   atomic.Pointer[wirev1.HostedTerminator]
+	listener *endpoint.Listener
+	backend  *relay.Backend
+	// stopHealthChecks is called when isRemoved is set.
+	stopHealthChecks context.CancelFunc
+	isRemoved        bool
+}
+
+func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminator) error {
+	t := &terminator{host: h}
+	t.config.Store(config)
+	var err error
+	t.backend, err = relay.NewBackend(relay.Options{
+		Service:        config.ServiceName,
+		Target:         config.Target,
+		Forward:        config.Forward,
+		GetRanges:      t.getRanges,
+		ProxyProtocol:  config.ProxyProtocol,
+		HealthInterval: relay.DefaultHealthInterval,
+		Dial:           adaptNetwork(h.options.Network),
+	})
+	if err != nil {
+		return err
+	}
+	t.listener, err = h.endpoint.Listen(endpoint.ListenerConfig{Service: config.ServiceName, Output: t, Accept: t.serveStream})
+	if err != nil {
+		return err
+	}
+	t.listener.SetRouters(now, []ids.Router{ids.Router(h.options.Credentials().ID)})
+	t.enableListener()
+	h.terminators = append(h.terminators, t)
+	var ctx context.Context
+	ctx, t.stopHealthChecks = context.WithCancel(h.ctx)
+	go t.backend.WatchHealth(ctx, t.announceHealth)
+	return nil
+}
+
+// adaptNetwork returns relay.Options.Dial, which is nil for the operating system's sockets.
+func adaptNetwork(network transport.Network) func(context.Context, string, string) (net.Conn, error) {
+	if _, isReal := network.(transport.TCP); isReal || network == nil {
+		return nil
+	}
+	return func(ctx context.Context, networkName, address string) (net.Conn, error) {
+		if networkName != endpoint.NetworkTCP {
+			return nil, fmt.Errorf("%T has no network=%s", network, networkName)
+		}
+		return network.Dial(ctx, address)
+	}
+}
+
+func (t *terminator) getRanges() (addresses, ports []string) {
+	config := t.config.Load()
+	return config.Addresses, config.Ports
+}
+
+// hasSameTarget reports whether other differs at most in its service's addresses and ports.
+func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
+	config := t.config.Load()
+	if config.Id != other.Id {
+		return false
+	}
+	config = config.CloneVT()
+	config.Addresses = other.Addresses
+	config.Ports = other.Ports
+	return config.EqualVT(other)
+}
+
+// enableListener lets the listener answer opens, once it can verify callers.
+func (t *terminator) enableListener() {
+	if t.host.endpoint.Trust().IsValid() {
+		t.listener.SetServiceID(ids.Service(t.config.Load().ServiceId))
+	}
+}
+
+func (t *terminator) announceHealth(err error) {
+	config := t.config.Load()
+	if err != nil {
+		t.host.options.Logger.Warn("target is unreachable, so its terminator is offline", "terminator", config.Name, "error", err)
+	}
+	t.host.driver.Lock()
+	defer t.host.driver.Unlock()
+	if t.isRemoved {
+		return
+	}
+	t.host.options.Router.Announce(&wirev1.Presence{
+		ServiceId:    config.ServiceId,
+		Instance:     config.Name,
+		Binding:      uint64(t.listener.Binding()),
+		Online:       err == nil,
+		HandshakeKey: t.listener.HandshakeKey(),
+		TerminatorId: config.Id,
+	})
+}
+
+func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
+	conn := endpoint.NewConn(t.host.driver, incoming)
+	go func() {
+		defer conn.Close()
+		if err := t.backend.Serve(t.host.ctx, conn); err != nil {
+			t.host.options.Logger.Debug("connection ended", "terminator", t.config.Load().Name, "identity", conn.PeerName(), "error", err)
+		}
+	}()
+}
+
+// remove withdraws the terminator, and closes it after its last stream.
+func (t *terminator) remove(now clock.Instant) {
+	t.isRemoved = true
+	t.stopHealthChecks()
+	t.sendUnbind(false)
+	t.listener.Drain(now)
+}
+
+// close resets the terminator's streams with cause, and forgets it.
+func (t *terminator) close(now clock.Instant, cause error) {
+	t.isRemoved = true
+	t.stopHealthChecks()
+	t.host.terminators = slices.DeleteFunc(t.host.terminators, func(other *terminator) bool { return other == t })
+	t.listener.Close(now, cause)
+	t.sendUnbind(true)
+}
+
+func (t *terminator) sendUnbind(isFinished bool) {
+	unbind := &wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsFinished: isFinished}
+	t.host.options.Router.SendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: unbind}})
+}
+
+// SendRouted implements endpoint.ListenerOutput.
+func (t *terminator) SendRouted(_ ids.Router, _ protocol.Flow, flags protocol.Flags, header, body []byte) {
+	t.host.options.Router.SendFrame(flags, header, body)
+}
+
+// RequestPath implements endpoint.ListenerOutput.
+func (t *terminator) RequestPath(_ ids.Router, request *wirev1.PathRequest) {
+	t.host.sendRequest(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Path{Path: request}})
+}
+
+// HandleStreamEnd implements endpoint.ListenerOutput.
+func (t *terminator) HandleStreamEnd(clock.Instant, *endpoint.Stream) {}
+
+// HandleDrained implements endpoint.ListenerOutput.
+func (t *terminator) HandleDrained(now clock.Instant) { t.close(now, net.ErrClosed) }
