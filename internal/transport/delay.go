@@ -13,7 +13,9 @@ const (
 	// lossyRoundTrips is how long after a random loss the hop accepts lossyTargetFactor
 	// times the queue. TCP then delivers in bursts, and idles between them with less.
 	lossyRoundTrips   = 32
-	lossyTargetFactor = 6
+	lossyTargetFactor = 5
+	// maxEmptyDelay is the kernel's queueDelay up to which a queue counts as empty.
+	maxEmptyDelay = 3 * time.Millisecond
 )
 
 // delaySample is an answered probe.
@@ -89,7 +91,7 @@ func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, ke
 	if kernel.retransmissionCount != m.kernel.retransmissionCount {
 		m.recoveringUntil = now.Add(recoveryRoundTrips * roundTrip)
 		// A queue that overflows is long. A loss beside a short one is the line's own.
-		if max(kernel.queueDelay, m.kernel.queueDelay) < minTargetDelay && now.Sub(m.kernelReadAt) < 2*roundTrip {
+		if max(kernel.queueDelay, m.kernel.queueDelay) < max(maxEmptyDelay, m.baseRoundTrip/16) && now.Sub(m.kernelReadAt) < 2*roundTrip {
 			m.lossyUntil = now.Add(lossyRoundTrips * roundTrip)
 		}
 	}

@@ -12,7 +12,7 @@ const (
 	maxLimit     = 32 << 20
 
 	// minTargetDelay is the least standing queue that a saturated hop keeps beneath the scheduler.
-	minTargetDelay = 6 * time.Millisecond
+	minTargetDelay = 9 * time.Millisecond
 	// additiveSize is added to each limit, so that the hops of one line converge on equal rates.
 	additiveSize = 256
 

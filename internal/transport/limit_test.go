@@ -137,10 +137,10 @@ func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 		isBidirectional     bool
 		maxDelay            time.Duration
 	}{
-		{2e6, 20 * time.Millisecond, 1, 100, false, 20 * time.Millisecond},
+		{2e6, 20 * time.Millisecond, 1, 100, false, 25 * time.Millisecond},
 		{2e6, 20 * time.Millisecond, 3, 100, false, 35 * time.Millisecond},
 		{2e6, 20 * time.Millisecond, 1, 1, true, 25 * time.Millisecond},
-		{20e6, 2 * time.Millisecond, 1, 64, false, 10 * time.Millisecond},
+		{20e6, 2 * time.Millisecond, 1, 64, false, 15 * time.Millisecond},
 		{20e6, 20 * time.Millisecond, 3, 64, false, 15 * time.Millisecond},
 		{20e6, 20 * time.Millisecond, 1, 64, true, 15 * time.Millisecond},
 		{50e6, 70 * time.Millisecond, 1, 1, false, 20 * time.Millisecond},
@@ -181,9 +181,9 @@ func TestLimitFollowsTheLine(t *testing.T) {
 		load.sendSparse(near)
 		time.Sleep(2 * time.Second)
 		load.line.forward.set(2e6, 10*time.Millisecond)
-		load.check(2*time.Second, 3*time.Second, 1.75e6, 20*time.Millisecond)
+		load.check(2*time.Second, 3*time.Second, 1.75e6, 25*time.Millisecond)
 		load.line.forward.set(30e6, 10*time.Millisecond)
-		load.check(time.Second, 2*time.Second, 26e6, 10*time.Millisecond)
+		load.check(time.Second, 2*time.Second, 26e6, 15*time.Millisecond)
 		// A longer route looks like a queue that no drain removes.
 		load.line.forward.set(30e6, 40*time.Millisecond)
 		load.check(3*time.Second, 2*time.Second, 24e6, 40*time.Millisecond)
@@ -210,7 +210,7 @@ func TestHopCompetesWithTrafficThatKeepsAQueue(t *testing.T) {
 		}
 		load.check(3*time.Second, 4*time.Second, 2.5e6, 150*time.Millisecond)
 		isCompeting.Store(false)
-		load.check(3*time.Second, 2*time.Second, 8.7e6, 12*time.Millisecond)
+		load.check(3*time.Second, 2*time.Second, 8.7e6, 15*time.Millisecond)
 	})
 }
 

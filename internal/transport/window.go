@@ -16,6 +16,8 @@ const (
 	// pacingGain is a saturated hop's greatest rate over its mean one. Without pacing,
 	// the acknowledgments of two saturated directions bunch up and leave the line idle.
 	pacingGain = 1.15
+	// maxPacingCredit is how much of a late timer the hop makes up for.
+	maxPacingCredit = 5 * time.Millisecond
 	// maxPendingProbes bounds the memory of a hop whose peer does not answer.
 	maxPendingProbes = 1024
 	// minFragmentSize keeps the headers a small share of the bytes.
@@ -84,7 +86,7 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	}
 	if w.limit.isSaturated() {
 		share := float64(w.sent-w.intervalStart) / (pacingGain * float64(w.limit.get(now)))
-		w.pacedUntil = max(w.pacedUntil, now.Add(-probePeriod)).Add(time.Duration(share * float64(w.limit.computeExpectedRoundTrip())))
+		w.pacedUntil = max(w.pacedUntil, now.Add(-maxPacingCredit)).Add(time.Duration(share * float64(w.limit.computeExpectedRoundTrip())))
 	}
 	w.intervalStart = w.sent
 	isQuiet := !w.limit.isSaturated() && w.inFlight() < min(w.limit.size/4, maxProbeInterval)
