@@ -6,4 +6,6 @@ if [ -d /run/systemd/system ] && { [ "$1" = remove ] || [ "$1" = 0 ]; }; then
 	systemctl disable --now holdfast-controller.service holdfast-router.service
 	systemctl stop 'holdfast-tunnel@*.service'
 	systemctl disable holdfast-tunnel@.service
+	systemctl stop 'holdfast-oidc-sync@*.timer'
+	systemctl disable holdfast-oidc-sync@.timer
 fi

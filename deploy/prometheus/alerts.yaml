@@ -68,3 +68,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Controller {{ $labels.instance }} dropped audit events.
+      - alert: HoldfastProviderKeyUnknown
+        expr: sum by (provider) (increase(holdfast_oidc_unknown_key_refusals_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Staff of OIDC provider {{ $labels.provider }} present tokens with an unknown key. Run holdfast oidc sync.

@@ -26,3 +26,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, service: wms}
             exp_annotations: {summary: Service wms has no online terminator.}
+  - name: an OIDC provider rotates its key at minute 3
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_oidc_unknown_key_refusals_total{instance="c4", provider="corp"}', values: 0 0 0 4 9}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HoldfastProviderKeyUnknown}
+      - eval_time: 3m
+        alertname: HoldfastProviderKeyUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, provider: corp}
+            exp_annotations: {summary: Staff of OIDC provider corp present tokens with an unknown key. Run holdfast oidc sync.}

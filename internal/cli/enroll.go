@@ -76,9 +76,8 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 
 func (a *application) newEnrollCommand() *cobra.Command {
 	var (
-		enrollment  client.Enrollment
-		idTokenFile string
-		overwrite   bool
+		enrollment client.Enrollment
+		overwrite  bool
 	)
 	command := &cobra.Command{
 		Use: "enroll --token TOKEN --out FILE", Short: "Generate a key and write an identity file", Args: cobra.NoArgs,
@@ -89,13 +88,17 @@ func (a *application) newEnrollCommand() *cobra.Command {
 			if !overwrite && wouldLoseKey(enrollment) {
 				return newUsageError("%s already exists: pass --overwrite to replace it and lose the key in it", enrollment.IdentityFile)
 			}
-			if enrollment.IDToken, err = a.readIDToken(idTokenFile); err != nil {
+			finishLogin, err := a.obtainIDToken(command.Context(), &enrollment)
+			if err != nil {
 				return err
 			}
 			credentials, err := a.enroll(command.Context(), enrollment)
 			if errors.Is(err, apierror.InvalidArgument) && enrollment.Name == "" && strings.Contains(err.Error(), "name is empty") {
 				return newUsageError("this token is a reusable enrollment key, which requires --name NAME")
 			} else if err != nil {
+				return err
+			}
+			if err := finishLogin(); err != nil {
 				return err
 			}
 			document := map[string]string{"name": credentials.Name, "role": string(credentials.Role), "file": enrollment.IdentityFile}
@@ -106,7 +109,7 @@ func (a *application) newEnrollCommand() *cobra.Command {
 	addRequiredString(command, &enrollment.IdentityFile, "out", "identity `FILE` to write")
 	command.Flags().StringVar(&enrollment.Name, "name", "", "the identity's `NAME`, if the token is a reusable key")
 	command.Flags().BoolVar(&overwrite, "overwrite", false, "replace an existing identity file")
-	addIDTokenFlag(command, &idTokenFile)
+	a.addDeviceFlowFlag(command)
 	return command
 }
 

@@ -12,8 +12,8 @@ import (
 // unusedCommonFlags lists the common flags that a command cannot honor although a
 // user could expect it to. Wrapper scripts pass them to every command, so they only warn.
 var unusedCommonFlags = map[string][]string{
-	"holdfast controller run":  {"identity", "controller"},
-	"holdfast router run":      {"identity", "controller"},
+	"holdfast controller run":  {"identity", "controller", "id-token-file"},
+	"holdfast router run":      {"identity", "controller", "id-token-file"},
 	"holdfast cluster recover": {"controller"},
 	"holdfast restore":         {"controller"},
 	"holdfast validate":        {"controller"},

@@ -52,10 +52,6 @@ func (a *application) readIDToken(path string) (string, error) {
 	return strings.TrimSpace(string(content)), err
 }
 
-func addIDTokenFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "id-token-file", "", "`FILE` that holds a staff identity's OIDC ID token")
-}
-
 func addManifestFlag(command *cobra.Command, paths *[]string) {
 	command.Flags().StringArrayVarP(paths, "file", "f", nil, "YAML or JSON `FILE`, a directory of them, or - for standard input (repeatable)")
 	_ = command.MarkFlagRequired("file")

@@ -36,6 +36,9 @@ var exitCodes = map[apierror.Code]int{
 type application struct {
 	identityFile string
 	controller   string
+	// idTokenFile is --id-token-file, and useDeviceFlow is --oidc.
+	idTokenFile   string
+	useDeviceFlow bool
 	// localDataDirectory selects a controller's local socket in place of identityFile.
 	localDataDirectory string
 	format             output.Format
@@ -84,6 +87,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	root.SetErr(a.stderr)
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.identityFile, "identity", os.Getenv(identityVariable), "identity `FILE` (or set "+identityVariable+")")
+	flags.StringVar(&a.idTokenFile, "id-token-file", "", "`FILE` that holds a staff identity's OIDC ID token, in place of login --oidc")
 	flags.StringVar(&a.controller, "controller", "", "use only the controller at `HOST:PORT`")
 	flags.VarP(&a.format, "output", "o", "output format")
 	flags.TextVar(&a.logLevel, "log-level", slog.LevelInfo, "log `LEVEL`: debug, info, warn or error")
@@ -95,7 +99,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Configure the network:",
 		a.newApplyCommand(), a.newDiffCommand(), a.newValidateCommand(), a.addLocalSocketFlag(a.newExportCommand()), a.newImportCommand(),
 		a.addLocalSocketFlag(a.newGetCommand()), a.newDeleteCommand(), a.newResolveCommand(), a.newEnrollmentCommand(),
-		a.addLocalSocketFlag(a.newExplainCommand()), a.newBlockCommand(), a.newUnblockCommand())
+		a.addLocalSocketFlag(a.newExplainCommand()), a.newBlockCommand(), a.newUnblockCommand(), a.newOIDCCommand())
 	addCommandGroup(root, "Operate the network:",
 		a.newDevCommand(), a.newControllerCommand(), a.newRouterCommand(), a.newClusterCommand(),
 		a.addLocalSocketFlag(a.newBackupCommand()), a.newRestoreCommand(), a.addLocalSocketFlag(a.newAuditCommand()), a.newConsoleCommand())
@@ -175,7 +179,12 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 		if err := a.requireIdentity(); err != nil {
 			return err
 		}
-		api, err := client.Open(a.identityFile, client.Options{Controller: a.controller})
+		source, closeSource, err := a.openIDTokenSource()
+		if err != nil {
+			return err
+		}
+		defer closeSource()
+		api, err := client.Open(a.identityFile, client.Options{Controller: a.controller, ReadIDToken: a.ignoreIDTokenErrors(command.Context(), source)})
 		if err != nil {
 			return err
 		}

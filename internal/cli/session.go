@@ -16,15 +16,10 @@ import (
 const refreshTimeout = time.Second
 
 func (a *application) newLoginCommand() *cobra.Command {
-	var idTokenFile string
 	command := &cobra.Command{
 		Use: "login", Short: "Print a session token", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
-			idToken, err := a.readIDToken(idTokenFile)
-			if err != nil {
-				return err
-			}
-			response, err := api.Login(ctx, idToken)
+			response, err := a.logIn(ctx, api)
 			if err != nil {
 				return err
 			}
@@ -37,8 +32,15 @@ func (a *application) newLoginCommand() *cobra.Command {
 			return a.writeSummary(output.Object{response}, "%s", response.Token)
 		}),
 	}
-	addIDTokenFlag(command, &idTokenFile)
+	a.addDeviceFlowFlag(command)
 	return command
+}
+
+func (a *application) logIn(ctx context.Context, api *client.Client) (*apiv1.LoginResponse, error) {
+	if a.useDeviceFlow {
+		return a.logInWithDeviceFlow(ctx, api)
+	}
+	return api.Login(ctx, "")
 }
 
 // isRenewalDue uses the local clock as a hint only: controllers decide validity.
@@ -67,16 +69,10 @@ func (a *application) refreshControllers(ctx context.Context, api *client.Client
 }
 
 func (a *application) newServicesCommand() *cobra.Command {
-	var (
-		request     apiv1.ListServicesRequest
-		idTokenFile string
-	)
+	var request apiv1.ListServicesRequest
 	command := &cobra.Command{
 		Use: "services", Short: "List the services that this identity may dial", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) (err error) {
-			if request.IdToken, err = a.readIDToken(idTokenFile); err != nil {
-				return err
-			}
+		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
 			response, err := api.ListServices(ctx, &request)
 			if err != nil {
 				return err
@@ -88,6 +84,5 @@ func (a *application) newServicesCommand() *cobra.Command {
 		}),
 	}
 	addLinearizableFlag(command, &request.Linearizable)
-	addIDTokenFlag(command, &idTokenFile)
 	return command
 }

@@ -20,8 +20,7 @@ const shutdownTimeout = time.Second
 
 // overlayFlags are the flags of the commands that attach to a router.
 type overlayFlags struct {
-	routers     []string
-	idTokenFile string
+	routers []string
 }
 
 type overlayRunFunc func(ctx context.Context, overlay *sdk.Client, arguments []string) error
@@ -30,16 +29,17 @@ type overlayRunFunc func(ctx context.Context, overlay *sdk.Client, arguments []s
 func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc) {
 	var flags overlayFlags
 	command.Flags().StringArrayVar(&flags.routers, "router", nil, "use only the router with this `NAME` (repeatable, in order of preference)")
-	addIDTokenFlag(command, &flags.idTokenFile)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := a.requireIdentity(); err != nil {
 			return err
 		}
 		options := []sdk.Option{sdk.WithRouters(flags.routers...), sdk.WithController(a.controller), sdk.WithLogger(a.newLogger())}
-		if flags.idTokenFile != "" {
-			// The file is read at each login, so that another process can refresh it.
-			options = append(options, sdk.WithIDTokenSource(func(context.Context) (string, error) { return a.readIDToken(flags.idTokenFile) }))
+		source, closeSource, err := a.openIDTokenSource()
+		if err != nil {
+			return err
 		}
+		defer closeSource()
+		options = append(options, sdk.WithIDTokenSource(source))
 		overlay, err := sdk.Open(command.Context(), a.identityFile, options...)
 		if err != nil {
 			return err

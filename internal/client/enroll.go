@@ -53,7 +53,7 @@ func Enroll(ctx context.Context, enrollment Enrollment, options Options) (*pki.C
 		return nil, err
 	}
 	if grant.OidcProvider != "" && enrollment.IDToken == "" {
-		return nil, apierror.New(apierror.InvalidArgument, "this enrollment token needs an ID token from OIDC provider %q", grant.OidcProvider)
+		return nil, apierror.New(apierror.InvalidArgument, "this enrollment token needs an ID token from OIDC provider %q: pass --oidc or --id-token-file", grant.OidcProvider)
 	}
 	if grant.OidcProvider == "" && enrollment.IDToken != "" {
 		return nil, apierror.New(apierror.InvalidArgument, "an ID token was given, but this enrollment token is not for an OIDC provider")

@@ -184,6 +184,9 @@ func (d *decoder) decodeField(message protoreflect.Message, field protoreflect.F
 		}
 		return err
 	}
+	if field.Name() == "required_claims" && followAlias(input.value).Kind == yaml.MappingNode {
+		input.value = expandClaims(followAlias(input.value))
+	}
 	sequence, err := d.resolveNode(input.value, yaml.SequenceNode, string(field.Name()))
 	if err != nil {
 		return err
@@ -264,6 +267,22 @@ func parseScalar(field protoreflect.FieldDescriptor, node *yaml.Node) (value pro
 		value = protoreflect.ValueOfString(node.Value)
 	}
 	return value, "a string"
+}
+
+// expandClaims rewrites {hd: a, tid: [b, c]} as a list with one {claim, value} for each value.
+func expandClaims(mapping *yaml.Node) *yaml.Node {
+	sequence := &yaml.Node{Kind: yaml.SequenceNode, Line: mapping.Line}
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		values := pair[1:]
+		if list := pair[1]; list.Kind == yaml.SequenceNode && len(list.Content) > 0 {
+			values = list.Content
+		}
+		for _, value := range values {
+			fields := []*yaml.Node{encodeString("claim"), pair[0], encodeString("value"), value}
+			sequence.Content = append(sequence.Content, &yaml.Node{Kind: yaml.MappingNode, Line: value.Line, Content: fields})
+		}
+	}
+	return sequence
 }
 
 // decodeKeySet accepts a JSON Web Key Set that is pasted as a mapping.

@@ -101,12 +101,19 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 
 // Backup implements ClusterService.
 func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, stream *connect.ServerStream[apiv1.BackupChunk]) error {
-	if _, err := s.authorizeDiagnosis(ctx, request.MinIndex); err != nil {
+	var err error
+	if request.BlocksOnly {
+		// The status names these blocks at any lease age too.
+		_, err = s.authorizeAdmin(ctx, lease.ClusterStatus)
+	} else {
+		_, err = s.authorizeDiagnosis(ctx, request.MinIndex)
+	}
+	if err != nil {
 		return encodeError(err)
 	}
 	output := bufio.NewWriterSize(chunkWriter{stream}, backupChunkSize)
 	var info consensus.BackupInfo
-	err := s.Blocks.WriteBackupSection(output)
+	err = s.Blocks.WriteBackupSection(output)
 	if err == nil && !request.BlocksOnly {
 		info, err = s.Node.Backup(ctx, output)
 	}

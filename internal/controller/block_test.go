@@ -1,0 +1,171 @@
+package controller_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// isBlocked reads committed state, and needs quorum.
+func (c *testCluster) isBlocked(name string) bool {
+	c.t.Helper()
+	return retryTransient(c.t, func(ctx context.Context) (*apiv1.ListResponse, error) {
+		return c.admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: name, Linearizable: true})
+	}).Objects[0].GetIdentity().GetBlocked()
+}
+
+func (c *testCluster) waitUntilBlocksSettle() {
+	c.t.Helper()
+	waitUntil(c.t, "no block is pending", func() bool {
+		return !slices.ContainsFunc(c.controllers, func(running *controller.Controller) bool { return len(running.Status().PendingBlocks) > 0 })
+	})
+}
+
+// blockAt returns once the controllers of caller have saved a pending block of name.
+func (c *testCluster) blockAt(caller *client.Client, name string) {
+	c.t.Helper()
+	waitUntil(c.t, "the block is saved", func() bool {
+		response, err := caller.Block(c.t.Context(), name)
+		return err == nil && !response.Committed && len(response.Unsaved) == 0
+	})
+}
+
+func TestLogRefusesThePendingBlockOfARemovedAdmin(t *testing.T) {
+	c := startCluster(t, 3)
+	c.startNetwork() // The router vouches for the restarted majority.
+	removed := c.connect(c.enroll(&apiv1.Identity{Name: "removed", Admin: new(true)}), 2)
+	c.putObjects(&apiv1.Identity{Name: "scanner"}, &apiv1.Identity{Name: "stolen"})
+	c.loseQuorum(0, 1)
+	c.blockAt(removed, "scanner")
+	c.blockAt(c.admin, "stolen")
+	c.stopControllers(2)
+	c.startController(0, controller.Options{})
+	c.startController(1, controller.Options{})
+	c.deleteObject(apiv1.Kind_KIND_IDENTITY, "removed")
+	c.startAll()
+	c.waitUntilBlocksSettle()
+	if scanner, stolen := c.isBlocked("scanner"), c.isBlocked("stolen"); scanner || !stolen {
+		t.Errorf("blocked: scanner=%t stolen=%t, expected only the block of the remaining admin", scanner, stolen)
+	}
+}
+
+// gatedNetwork refuses to dial while isCut is set.
+type gatedNetwork struct {
+	wire.TCP
+	isCut *atomic.Bool
+}
+
+func (n gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.isCut.Load() {
+		return nil, errors.New("the test has cut this controller's outgoing connections")
+	}
+	return n.TCP.Dial(ctx, address)
+}
+
+// TestReturningControllerAsksForBlocksBeforeItServes keeps the holder of the blocks from offering them.
+func TestReturningControllerAsksForBlocksBeforeItServes(t *testing.T) {
+	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
+	var isHolderCut atomic.Bool
+	c.startController(2, controller.Options{Network: gatedNetwork{isCut: &isHolderCut}})
+	c.startAll()
+	c.startNetwork() // The router vouches for the restarted majority.
+	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}), 0)
+	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
+	c.loseQuorum(0, 1)
+	c.blockAt(c.admin, "scanner")
+	c.blockAt(c.admin, "blocked")
+	isHolderCut.Store(true)
+
+	c.startController(0, controller.Options{})
+	c.startController(1, controller.Options{})
+	waitUntil(t, "both callers get a final answer", func() bool {
+		loginError, unblockError := discard(device.Login(ctx, "")), discard(blockedAdmin.Unblock(ctx, "scanner"))
+		if loginError == nil || unblockError == nil {
+			t.Fatalf("login error=%v unblock error=%v, expected both to fail", loginError, unblockError)
+		}
+		return errors.Is(loginError, apierror.PermissionDenied) && errors.Is(unblockError, apierror.PermissionDenied)
+	})
+	waitUntil(t, "both blocks are committed", func() bool { return c.isBlocked("scanner") && c.isBlocked("blocked") })
+}
+
+// TestControllerAsksForBlocksWhenQuorumReturns restarts nothing after the block.
+func TestControllerAsksForBlocksWhenQuorumReturns(t *testing.T) {
+	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
+	var isMajorityCut, isHolderCut atomic.Bool
+	c.startAll()
+	c.startNetwork() // The router vouches for the restarted majority.
+	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
+	c.waitForReplication()
+	c.stopControllers(0, 1, 2)
+	isMajorityCut.Store(true)
+	isHolderCut.Store(true)
+	for index, isCut := range []*atomic.Bool{&isMajorityCut, &isMajorityCut, &isHolderCut} {
+		c.startController(index, controller.Options{Network: gatedNetwork{isCut: isCut}})
+	}
+	c.blockAt(c.connect(c.plan.Admin, 2), "blocked")
+	waitUntil(t, "the first controller has made its first exchange", func() bool { return c.controllers[0].Lease().Ready })
+
+	isMajorityCut.Store(false)
+	for deadline := time.Now().Add(waitTimeout); ; {
+		_, err := blockedAdmin.Apply(ctx, &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "late"})})
+		if err == nil || errors.Is(err, apierror.PermissionDenied) || time.Now().After(deadline) {
+			requireCode(t, "write by the blocked admin", err, apierror.PermissionDenied)
+			return
+		}
+	}
+}
+
+func TestRestoreKeepsThePendingBlocksOfEveryReachableController(t *testing.T) {
+	c, ctx := newCluster(t, 5, bootstrap.Plan{}), t.Context()
+	var isCut atomic.Bool
+	for index := range 2 {
+		c.startController(index, controller.Options{Network: gatedNetwork{isCut: &isCut}})
+	}
+	c.startAll()
+	names := []string{"first", "second"}
+	c.putObjects(&apiv1.Identity{Name: names[0]}, &apiv1.Identity{Name: names[1]})
+	c.loseQuorum(2, 3, 4)
+	isCut.Store(true)
+	for index, name := range names {
+		c.blockAt(c.connect(c.plan.Admin, index), name)
+	}
+	var backup bytes.Buffer
+	requireCode(t, "backup", c.admin.Backup(ctx, &backup), 0)
+	c.stopControllers(0, 1)
+
+	config := c.loadConfig(0)
+	config.DataDirectory = t.TempDir()
+	must(bootstrap.Restore(config, &backup, 0))
+	c.startController(0, controller.Options{Config: config})
+	waitUntil(t, "both blocks are committed", func() bool { return c.isBlocked(names[0]) && c.isBlocked(names[1]) })
+}
+
+func TestBlockReportsWhetherASecondRegionHasIt(t *testing.T) {
+	c := startCluster(t, 5)
+	c.putObjects(&apiv1.Identity{Name: "first"}, &apiv1.Identity{Name: "second"})
+	waitUntil(t, "a block is region durable", func() bool {
+		response, _ := c.admin.Block(t.Context(), "first")
+		return response.GetRegionDurable()
+	})
+	c.stopControllers(3, 4)
+	waitUntil(t, "a block commits in one region", func() bool {
+		response, _ := c.admin.Block(t.Context(), "second")
+		if response.GetRegionDurable() {
+			t.Fatalf("response = %v, expected region_durable=false", response)
+		}
+		return response.GetCommitted()
+	})
+}

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
+)
+
+func TestStaffLoginRefreshesItself(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	c.startEchoService()
+	provider := oidctest.Start(t, 8*time.Second)
+	manifest := fmt.Sprintf(`
+kind: OidcProvider
+name: corp
+issuer: %s
+audience: %s
+required_claims: {groups: [pickers, packers]}
+mappings: [{claim: groups, value: pickers, attributes: [scanner], role: helpdesk}]
+`, provider.URL, oidctest.ClientID)
+	c.applyManifest(manifest).requireExit(0)
+	c.runAsAdmin("oidc", "sync", "corp").requireExit(0).requireOutput(`"changed": true`)
+	c.applyManifest(manifest).requireExit(0)
+	c.runAsAdmin("oidc", "sync", "corp").requireExit(0).requireOutput(`"changed": false`)
+
+	grant := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--oidc-provider", "corp")).Token
+	enroll := []string{"enroll", "--oidc", "--token", grant, "--out", c.resolveIdentity("ada")}
+	provider.SetUser(oidctest.NewClaims("visitor"))
+	runHoldfast(t, enroll...).requireExit(exitPermissionDenied)
+	provider.SetUser(oidctest.NewClaims("ada", "pickers"))
+	runHoldfast(t, enroll...).requireExit(0)
+	waitUntil(t, 30*time.Second, "a command has refreshed the ID token", func() error {
+		c.runAs("ada", "get", "identities").requireExit(0)
+		return checkCondition(provider.RefreshCount() > 0, "no refresh yet")
+	})
+	waitForEcho(t, c.startProxy("ada"))
+	c.runAs("ada", "block", "admin").requireExit(exitPermissionDenied)
+
+	provider.RotateKey()
+	provider.RevokeGrants()
+	c.runAs("ada", "login", "--oidc").requireExit(exitPermissionDenied)
+	c.runAsAdmin("oidc", "sync", "corp").requireExit(0).requireOutput(`"changed": true`)
+	c.waitForQuorum(c.Controllers...)
+	killNodes(c.Controllers[:3]...)
+	c.runAs("ada", "login", "--oidc").requireExit(0)
+	c.runAs("ada", "explain", "ada", "wms").requireExit(0)
+}
