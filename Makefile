@@ -6,10 +6,17 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build demo test lint generate
+.PHONY: build cross demo test lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+# Compiles the CLI and the SDK for the platforms that the tests do not run on.
+CROSS_PLATFORMS := windows/amd64 darwin/arm64 android/arm64 linux/arm
+cross:
+	for platform in $(CROSS_PLATFORMS); do \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./cmd/holdfast ./sdk || exit; \
+	done
 
 demo: build
 	bin/holdfast-sim run scenarios/demo.yaml --output out/demo

@@ -3,7 +3,6 @@ package address
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -154,26 +153,16 @@ func parseZoneHost(text string) Host {
 	return Host{Name: text}
 }
 
-// Subnet is an intercepted subnet with the ports that some service covers in it.
-type Subnet struct {
-	Prefix netip.Prefix
-	Ports  PortRange
-}
-
-// ListSubnets returns each distinct pair of a subnet and a port range, in no order.
-func (t *Table) ListSubnets() []Subnet {
-	subnets := map[Subnet]struct{}{}
-	for entry, services := range t.byPattern {
-		if !entry.prefix.IsValid() {
-			continue
-		}
-		for _, service := range services {
-			for _, ports := range service.Ranges.ports {
-				subnets[Subnet{Prefix: entry.prefix, Ports: ports}] = struct{}{}
-			}
+// ListSubnets returns every subnet and single IP address, sorted.
+func (t *Table) ListSubnets() []netip.Prefix {
+	var subnets []netip.Prefix
+	for entry := range t.byPattern {
+		if entry.prefix.IsValid() {
+			subnets = append(subnets, entry.prefix)
 		}
 	}
-	return slices.Collect(maps.Keys(subnets))
+	slices.SortFunc(subnets, netip.Prefix.Compare)
+	return subnets
 }
 
 // ListDomains returns Zone and the domain of every name and wildcard, sorted.
@@ -187,3 +176,6 @@ func (t *Table) ListDomains() []string {
 	slices.Sort(domains)
 	return slices.Compact(domains)
 }
+
+// CountServices returns the number of services.
+func (t *Table) CountServices() int { return len(t.byName) }

@@ -95,7 +95,7 @@ func (a *application) newRootCommand() *cobra.Command {
 	_ = root.RegisterFlagCompletionFunc("output", cobra.FixedCompletions([]string{"table", "json", "yaml"}, cobra.ShellCompDirectiveNoFileComp))
 
 	addCommandGroup(root, "Use the network:",
-		a.newEnrollCommand(), a.newLoginCommand(), a.newServicesCommand(), a.newProxyCommand(), a.newHostCommand(), a.newPingCommand())
+		a.newEnrollCommand(), a.newLoginCommand(), a.newServicesCommand(), a.newTunnelCommand(), a.newProxyCommand(), a.newHostCommand(), a.newPingCommand())
 	addCommandGroup(root, "Configure the network:",
 		a.newApplyCommand(), a.newDiffCommand(), a.newValidateCommand(), a.addLocalSocketFlag(a.newExportCommand()), a.newImportCommand(),
 		a.addLocalSocketFlag(a.newGetCommand()), a.newDeleteCommand(), a.newResolveCommand(), a.newEnrollmentCommand(),

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"syscall"
 	"time"
 )
 
@@ -61,8 +60,7 @@ func (s *supervisor) startChild(name string, arguments []string, logPath string)
 // stopChildren returns once every child, including a paused one, has exited.
 func (s *supervisor) stopChildren() {
 	for _, child := range s.children {
-		_ = child.process.Signal(syscall.SIGTERM)
-		_ = child.process.Signal(syscall.SIGCONT)
+		requestExit(child.process)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()

@@ -2,151 +2,157 @@ package tunnel
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
-const (
-	// unhealthyThreshold is the number of consecutive failed checks that withdraws a target.
-	unhealthyThreshold = 2
-	// healthRetryInterval separates checks after a failed one.
-	healthRetryInterval = 250 * time.Millisecond
-	healthCheckTimeout  = 3 * time.Second
-)
+// rebindInterval separates the attempts to bind a service that was refused.
+const rebindInterval = 2 * time.Second
 
-// HostOptions configures Host.
-type HostOptions struct {
-	// Listen binds the service. Closing its result must withdraw the
-	// terminators and leave accepted connections open.
-	Listen func(ctx context.Context) (net.Listener, error)
-	// Target is the HOST:PORT of the TCP server.
-	Target string
-	// HealthInterval separates health checks; 0 disables them.
-	HealthInterval time.Duration
-	// HealthURL, if set, must answer GET with a status below 400.
-	// Otherwise a check is a TCP connect to Target.
-	HealthURL string
-	Logger    *slog.Logger
+// Listener is a bound service. Close withdraws it and leaves accepted connections open.
+type Listener interface {
+	// Accept returns a connection that is not yet confirmed.
+	Accept() (relay.Conn, error)
+	Close() error
 }
 
-// Host forwards a service's connections to a TCP server until ctx ends.
-// The service is bound only while the server passes its health checks.
-func Host(ctx context.Context, options HostOptions) error {
-	var forwarders sync.WaitGroup
-	defer forwarders.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	host := &host{HostOptions: options, dialFailures: make(chan struct{}, 1)}
-	for host.waitUntilHealthy(ctx) {
-		listener, err := options.Listen(ctx)
-		if err != nil {
-			return err
-		}
-		host.Logger.Info("hosting", "target", host.Target)
-		forwarders.Go(func() {
-			if err := Forward(ctx, listener, host.dialForClient, host.Logger); err != nil {
-				cancel(err)
-			}
-		})
-		host.waitUntilUnhealthy(ctx)
-		listener.Close()
+// HostedService is one service of a Host.
+type HostedService struct {
+	Name string
+	// Listen binds the service.
+	Listen func(ctx context.Context) (Listener, error)
+	// Streams serves TCP and decides the service's health. Datagrams serves UDP. They may be equal.
+	Streams, Datagrams *relay.Backend
+}
+
+// Host binds each service while it is healthy, and serves its connections.
+//
+// When ctx ends, Host withdraws the services, ends their UDP flows, and lets open streams
+// finish for up to drainTimeout. A service that cannot be bound is retried while another
+// one works. If none does, Host returns their errors.
+func Host(ctx context.Context, services []HostedService, drainTimeout time.Duration, logger *slog.Logger) error {
+	streamContext, abortStreams := context.WithCancel(context.WithoutCancel(ctx))
+	defer abortStreams()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h := &host{streamContext: streamContext, failures: make([]error, len(services)), stop: cancel}
+	var supervisors sync.WaitGroup
+	for index, service := range services {
+		supervisors.Go(func() { h.supervise(ctx, index, service, logger.With("service", service.Name)) })
 	}
-	return context.Cause(ctx)
+	supervisors.Wait()
+
+	if count := h.connectionCount.Load(); count > 0 {
+		logger.Info("draining", "connection_count", count, "timeout", drainTimeout)
+	}
+	defer time.AfterFunc(drainTimeout, abortStreams).Stop()
+	h.connections.Wait()
+	return h.result
 }
 
 type host struct {
-	HostOptions
-	// dialFailures triggers a health check before the interval has elapsed.
-	dialFailures chan struct{}
+	// streamContext outlasts the context of Host by the drain.
+	streamContext   context.Context
+	connections     sync.WaitGroup
+	connectionCount atomic.Int64
+	stop            context.CancelFunc
+
+	// mutex guards failures and result.
+	mutex sync.Mutex
+	// failures holds, for each service, the error that ended its last bind, or nil.
+	failures []error
+	// result is set once every service has a failure.
+	result error
 }
 
-func (h *host) dialTarget(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", h.Target)
-}
-
-func (h *host) dialForClient(ctx context.Context) (net.Conn, error) {
-	conn, err := h.dialTarget(ctx)
-	if err != nil {
-		select {
-		case h.dialFailures <- struct{}{}:
-		default:
+// supervise keeps service bound while it is healthy, until ctx ends.
+func (h *host) supervise(ctx context.Context, index int, service HostedService, logger *slog.Logger) {
+	withdraw := func() {}
+	service.Streams.WatchHealth(ctx, func(err error) {
+		withdraw()
+		if err != nil {
+			logger.Warn("the service is withdrawn until its target passes a health check", "error", err)
+			return
 		}
-	}
-	return conn, err
+		bindContext, cancel := context.WithCancel(ctx)
+		var binder sync.WaitGroup
+		binder.Go(func() { h.bindUntilCanceled(ctx, bindContext, index, service, logger) })
+		withdraw = func() {
+			cancel()
+			binder.Wait()
+		}
+	})
+	withdraw()
 }
 
-// waitUntilHealthy returns false if ctx ends first.
-func (h *host) waitUntilHealthy(ctx context.Context) bool {
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		if h.HealthInterval == 0 {
-			return true
-		}
-		err := h.checkHealth(ctx)
+func (h *host) bindUntilCanceled(ctx, bindContext context.Context, index int, service HostedService, logger *slog.Logger) {
+	for {
+		listener, err := service.Listen(bindContext)
 		if err == nil {
-			return true
+			h.setFailure(index, nil)
+			logger.Info("hosting")
+			stopClosing := context.AfterFunc(bindContext, func() { listener.Close() })
+			err = h.acceptConnections(ctx, listener, service, logger)
+			stopClosing()
+			listener.Close()
 		}
-		if attempt == 0 {
-			h.Logger.Warn("waiting for the target to pass a health check", "target", h.Target, "error", err)
+		if bindContext.Err() != nil {
+			return
+		}
+		if h.setFailure(index, err) {
+			logger.Error("the service is not hosted", "error", err)
 		}
 		select {
-		case <-ctx.Done():
-		case <-time.After(healthRetryInterval):
+		case <-bindContext.Done():
+			return
+		case <-time.After(rebindInterval):
 		}
 	}
+}
+
+// setFailure stops the host if every service has failed. It reports whether err is new and not that last one.
+func (h *host) setFailure(index int, err error) (shouldLog bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isNew := h.failures[index] == nil
+	h.failures[index] = err
+	for _, failure := range h.failures {
+		if failure == nil {
+			return isNew
+		}
+	}
+	h.result = errors.Join(h.failures...)
+	h.stop()
 	return false
 }
 
-// waitUntilUnhealthy also returns when ctx ends.
-func (h *host) waitUntilUnhealthy(ctx context.Context) {
-	if h.HealthInterval == 0 {
-		<-ctx.Done()
-		return
-	}
-	for failureCount := 0; failureCount < unhealthyThreshold; {
-		delay, trigger := h.HealthInterval, h.dialFailures
-		if failureCount > 0 {
-			delay, trigger = healthRetryInterval, nil
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		case <-trigger:
-		}
-		failureCount++
-		if h.checkHealth(ctx) == nil {
-			failureCount = 0
-		}
-	}
-	h.Logger.Warn("withdrawing the service", "target", h.Target, "failed_check_count", unhealthyThreshold)
-}
-
-func (h *host) checkHealth(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
-	defer cancel()
-	if h.HealthURL == "" {
-		conn, err := h.dialTarget(ctx)
+func (h *host) acceptConnections(ctx context.Context, listener Listener, service HostedService, logger *slog.Logger) error {
+	for {
+		conn, err := listener.Accept()
 		if err != nil {
 			return err
 		}
-		return conn.Close()
+		backend, connContext := service.Streams, h.streamContext
+		if conn.Network() == address.UDP {
+			// A flow has no end to wait for, and its client's next datagram finds another host.
+			backend, connContext = service.Datagrams, ctx
+		}
+		h.connectionCount.Add(1)
+		h.connections.Go(func() {
+			defer h.connectionCount.Add(-1)
+			err := backend.Serve(connContext, conn)
+			if errors.Is(err, relay.ErrNotServed) {
+				logger.Warn("dial failed", "client", conn.PeerName(), "error", err)
+			} else if err != nil && !errors.Is(err, net.ErrClosed) {
+				logger.Debug("connection aborted", "client", conn.PeerName(), "error", err)
+			}
+		})
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, h.HealthURL, nil)
-	if err != nil {
-		return err
-	}
-	// The transport follows no redirect and ignores proxy environment variables.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusBadRequest {
-		return fmt.Errorf("GET %s: status=%d", request.URL.Redacted(), response.StatusCode)
-	}
-	return nil
 }

@@ -2,15 +2,20 @@ package tunnel
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
 )
 
 // Constants of RFC 1928.
@@ -35,36 +40,41 @@ const (
 
 const socksHandshakeTimeout = 10 * time.Second
 
-// ServiceDialFunc opens a connection to the named service.
-type ServiceDialFunc func(ctx context.Context, service string) (net.Conn, error)
+// TableFunc returns the services that the identity may dial. It may wait for them until ctx ends.
+type TableFunc func(ctx context.Context) *address.Table
 
-// ServeSOCKS5 serves SOCKS5 CONNECT requests whose host name is a service name.
-// The requested port is ignored. It returns under the same conditions as Forward.
-func ServeSOCKS5(ctx context.Context, listener net.Listener, dial ServiceDialFunc, logger *slog.Logger) error {
+// ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
+// addresses and ports. It returns under the same conditions as Forward.
+func ServeSOCKS5(ctx context.Context, listener net.Listener, getTable TableFunc, dial DialFunc, logger *slog.Logger) error {
 	return serveConnections(ctx, listener, func(incoming net.Conn) {
-		outgoing, err := connectSOCKS5(ctx, incoming, dial)
+		outgoing, err := connectSOCKS5(ctx, incoming, getTable, dial)
 		if err != nil {
 			logger.Warn("SOCKS5 request failed", "client", incoming.RemoteAddr().String(), "error", err)
 			incoming.Close()
 			return
 		}
-		pipeUntilCanceled(ctx, incoming, outgoing, logger)
+		PipeUntilCanceled(ctx, incoming, outgoing, logger)
 	})
 }
 
-func connectSOCKS5(ctx context.Context, incoming net.Conn, dial ServiceDialFunc) (net.Conn, error) {
+func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, dial DialFunc) (net.Conn, error) {
 	_ = incoming.SetDeadline(time.Now().Add(socksHandshakeTimeout))
 	if err := negotiateMethod(incoming); err != nil {
 		return nil, err
 	}
-	service, err := readConnectRequest(incoming)
+	request, err := readConnectRequest(incoming)
 	if err != nil {
 		return nil, err
 	}
 	_ = incoming.SetDeadline(time.Time{})
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
-	outgoing, err := dial(ctx, service)
+	route, found := request.findRoute(getTable(ctx))
+	if !found {
+		_ = writeReply(incoming, replyAddressTypeNotSupported)
+		return nil, fmt.Errorf("no service covers address=%s port=%d; use socks5h:// so that the client sends the service name", request.ip, request.port)
+	}
+	outgoing, err := dial(ctx, address.TCP, route)
 	if err != nil {
 		reply := byte(replyHostUnreachable)
 		if errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated) {
@@ -73,10 +83,35 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, dial ServiceDialFunc)
 		return nil, errors.Join(err, writeReply(incoming, reply))
 	}
 	if err := writeReply(incoming, replySucceeded); err != nil {
-		Abort(outgoing)
+		relay.Abort(outgoing)
 		return nil, err
 	}
 	return outgoing, nil
+}
+
+// connectRequest has either a name or an ip.
+type connectRequest struct {
+	name string
+	ip   netip.Addr
+	port uint16
+}
+
+// findRoute prefers a service's name to its addresses. It passes an unknown name on as
+// a service's, because the table may not yet show a new grant.
+func (r connectRequest) findRoute(table *address.Table) (address.Route, bool) {
+	destination := address.Destination{Host: address.Host{IP: r.ip}, Port: r.port}
+	if r.ip.IsValid() {
+		return table.Lookup(address.TCP, destination)
+	}
+	if service := table.FindService(r.name); service != nil {
+		return address.Route{Service: service.Name, Destination: destination}, true
+	}
+	if host, err := address.ParseHost(r.name); err == nil {
+		if route, found := table.Lookup(address.TCP, address.Destination{Host: host, Port: r.port}); found {
+			return route, true
+		}
+	}
+	return address.Route{Service: strings.TrimSuffix(r.name, "."), Destination: destination}, true
 }
 
 func negotiateMethod(conn net.Conn) error {
@@ -101,36 +136,43 @@ func negotiateMethod(conn net.Conn) error {
 
 // readConnectRequest consumes the whole request before refusing it, because
 // closing a socket with unread data would reset it and discard the reply.
-func readConnectRequest(conn net.Conn) (service string, err error) {
+func readConnectRequest(conn net.Conn) (connectRequest, error) {
 	header, err := readBytes(conn, 4)
 	if err != nil {
-		return "", err
+		return connectRequest{}, err
 	}
 	command, addressType := header[1], header[3]
-	var address []byte
+	var host []byte
 	switch addressType {
 	case addressDomain:
-		address, err = readLengthPrefixed(conn)
+		host, err = readLengthPrefixed(conn)
 	case addressIPv4:
-		address, err = readBytes(conn, net.IPv4len)
+		host, err = readBytes(conn, net.IPv4len)
 	case addressIPv6:
-		address, err = readBytes(conn, net.IPv6len)
+		host, err = readBytes(conn, net.IPv6len)
+	default:
+		_ = writeReply(conn, replyAddressTypeNotSupported)
+		err = fmt.Errorf("address type=%d is unknown", addressType)
 	}
 	if err != nil {
-		return "", err
+		return connectRequest{}, err
 	}
-	if _, err := readBytes(conn, 2); err != nil {
-		return "", err
+	port, err := readBytes(conn, 2)
+	if err != nil {
+		return connectRequest{}, err
 	}
 	if command != commandConnect {
 		_ = writeReply(conn, replyCommandNotSupported)
-		return "", fmt.Errorf("command=%d is not supported, expected %d (CONNECT)", command, commandConnect)
+		return connectRequest{}, fmt.Errorf("command=%d is not supported, expected %d (CONNECT)", command, commandConnect)
 	}
-	if addressType != addressDomain {
-		_ = writeReply(conn, replyAddressTypeNotSupported)
-		return "", fmt.Errorf("address type=%d is not a host name; use socks5h:// so that the client sends the service name", addressType)
+	request := connectRequest{port: binary.BigEndian.Uint16(port)}
+	if addressType == addressDomain {
+		request.name = string(host)
+	} else {
+		ip, _ := netip.AddrFromSlice(host)
+		request.ip = ip.Unmap()
 	}
-	return string(address), nil
+	return request, nil
 }
 
 func writeReply(conn net.Conn, reply byte) error {

@@ -7,17 +7,37 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 )
 
+const testTimeout = 20 * time.Second
+
 var discardLogger = slog.New(slog.DiscardHandler)
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func listenLoopback(t *testing.T) net.Listener {
+	listener := mustSucceed(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+func dialAddress(t *testing.T, remote net.Addr) net.Conn {
+	conn := mustSucceed(net.Dial(remote.Network(), remote.String()))
+	t.Cleanup(func() { conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(testTimeout))
+	return conn
+}
 
 func startEchoServer(t *testing.T) net.Listener {
 	listener := listenLoopback(t)
@@ -38,9 +58,9 @@ func requireEcho(t *testing.T, conn net.Conn) {
 
 func TestForwardResetsClientWhenDialFails(t *testing.T) {
 	listener := listenLoopback(t)
-	conn := dialListener(t, listener)
-	dial := func(context.Context) (net.Conn, error) { return nil, apierror.NoTerminator }
-	go func() { _ = Forward(t.Context(), listener, dial, discardLogger) }()
+	conn := dialAddress(t, listener.Addr())
+	dial := func(context.Context, string, address.Route) (net.Conn, error) { return nil, apierror.NoTerminator }
+	go func() { _ = Forward(t.Context(), listener, "wms", dial, discardLogger) }()
 	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("ReadAll error = %v, expected ECONNRESET", err)
 	}
@@ -48,79 +68,56 @@ func TestForwardResetsClientWhenDialFails(t *testing.T) {
 
 func TestServeSOCKS5(t *testing.T) {
 	echoServer, listener := startEchoServer(t), listenLoopback(t)
-	dial := func(_ context.Context, service string) (net.Conn, error) {
-		switch service {
-		case "wms":
-			return net.Dial("tcp", echoServer.Addr().String())
+	anyPort := mustSucceed(address.ParseRanges(nil, nil))
+	table := address.NewTable([]address.Service{
+		{Name: "WMS", Ranges: anyPort}, {Name: "lager-münchen", Ranges: anyPort}, {Name: "Crm", Ranges: anyPort}, {Name: "crm", Ranges: anyPort},
+		{Name: "printers", Ranges: mustSucceed(address.ParseRanges([]string{"*.site.example", "10.20.0.0/24"}, []string{"tcp/80"}))},
+	})
+	dialed := make(chan string, 1)
+	dial := func(_ context.Context, _ string, route address.Route) (net.Conn, error) {
+		switch route.Service {
 		case "erp":
 			return nil, apierror.PermissionDenied
+		case "crm":
+			return nil, apierror.NoTerminator
 		}
-		return nil, apierror.NoTerminator
+		dialed <- route.Service + " " + route.Destination.String()
+		return net.Dial("tcp", echoServer.Addr().String())
 	}
-	go func() { _ = ServeSOCKS5(t.Context(), listener, dial, discardLogger) }()
+	go func() {
+		_ = ServeSOCKS5(t.Context(), listener, func(context.Context) *address.Table { return table }, dial, discardLogger)
+	}()
+	connectTo := func(name string) string { return "\x01\x00\x03" + string(byte(len(name))) + name }
 	for _, testCase := range []struct {
 		name, request string
 		expectedReply byte
+		expectedDial  string
 	}{
-		{"connects by service name", "\x05\x01\x00\x03\x03wms\x00\x50", replySucceeded},
-		{"reports a denial", "\x05\x01\x00\x03\x03erp\x00\x50", replyNotAllowed},
-		{"reports an offline service", "\x05\x01\x00\x03\x03crm\x00\x50", replyHostUnreachable},
-		{"refuses an IP address", "\x05\x01\x00\x01\x7f\x00\x00\x01\x00\x50", replyAddressTypeNotSupported},
-		{"refuses BIND", "\x05\x02\x00\x03\x03wms\x00\x50", replyCommandNotSupported},
+		{"connects by service name", connectTo("WMS"), replySucceeded, "WMS :80"},
+		{"ignores case and a final dot", connectTo("wms."), replySucceeded, "WMS :80"},
+		{"decodes punycode", connectTo("xn--lager-mnchen-jlb"), replySucceeded, "lager-münchen :80"},
+		{"knows the tunnel's zone", connectTo("wms.holdfast.internal"), replySucceeded, "WMS :80"},
+		{"connects by a service's host name", connectTo("A.site.example"), replySucceeded, "printers a.site.example:80"},
+		{"connects by a service's address", "\x01\x00\x01\x0a\x14\x00\x07", replySucceeded, "printers 10.20.0.7:80"},
+		{"tries a name that the table lacks", connectTo("granted."), replySucceeded, "granted :80"},
+		{"reports a denial", connectTo("erp"), replyNotAllowed, ""},
+		{"prefers the exact name, which is offline", connectTo("crm"), replyHostUnreachable, ""},
+		{"refuses another IP address", "\x01\x00\x01\x7f\x00\x00\x01", replyAddressTypeNotSupported, ""},
+		{"refuses BIND", "\x02\x00\x03\x03wms", replyCommandNotSupported, ""},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			conn := dialListener(t, listener)
-			_, _ = conn.Write([]byte("\x05\x01\x00" + testCase.request))
+			conn := dialAddress(t, listener.Addr())
+			_, _ = conn.Write([]byte("\x05\x01\x00\x05" + testCase.request + "\x00\x50"))
 			expectedPrefix := []byte{socksVersion, methodNoAuthentication, socksVersion, testCase.expectedReply}
 			if reply, err := readBytes(conn, 12); err != nil || !bytes.HasPrefix(reply, expectedPrefix) {
 				t.Fatalf("reply = %v, %v; expected prefix %v", reply, err, expectedPrefix)
 			}
 			if testCase.expectedReply == replySucceeded {
+				if actual := <-dialed; actual != testCase.expectedDial {
+					t.Errorf("dialed %q, expected %q", actual, testCase.expectedDial)
+				}
 				requireEcho(t, conn)
 			}
 		})
 	}
-}
-
-type observedListener struct {
-	net.Listener
-	notifyClosed context.CancelFunc
-}
-
-func (l observedListener) Close() error {
-	l.notifyClosed()
-	return l.Listener.Close()
-}
-
-func TestHostWithdrawsUnhealthyTargetAndKeepsOpenConnections(t *testing.T) {
-	var unhealthy atomic.Bool
-	healthServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		if unhealthy.Load() {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-		}
-	}))
-	defer healthServer.Close()
-	closed, notifyClosed := context.WithCancel(t.Context())
-	listeners := make(chan net.Listener, 2)
-	options := HostOptions{
-		Target: startEchoServer(t).Addr().String(), HealthURL: healthServer.URL,
-		HealthInterval: 10 * time.Millisecond, Logger: discardLogger,
-		Listen: func(context.Context) (net.Listener, error) {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			listeners <- listener
-			return observedListener{listener, notifyClosed}, err
-		},
-	}
-	go func() { _ = Host(t.Context(), options) }()
-
-	conn := dialListener(t, <-listeners)
-	requireEcho(t, conn)
-	unhealthy.Store(true)
-	<-closed.Done()
-	requireEcho(t, conn)
-	if len(listeners) != 0 {
-		t.Fatal("Host bound the service while the target was unhealthy")
-	}
-	unhealthy.Store(false)
-	requireEcho(t, dialListener(t, <-listeners))
 }

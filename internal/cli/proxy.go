@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/sdk"
+)
+
+// firstTableTimeout bounds how long a SOCKS5 request waits for the first list of services.
+const firstTableTimeout = tunnel.DialTimeout / 2
+
+// proxyEntry is one --listen flag.
+type proxyEntry struct {
+	// service is empty for SOCKS5.
+	service          string
+	network, address string
+}
+
+func (a *application) newProxyCommand() *cobra.Command {
+	var (
+		services, addresses []string
+		entries             []proxyEntry
+	)
+	command := &cobra.Command{
+		Use: "proxy (--service NAME | --socks5) --listen [udp://]HOST:PORT", Short: "Make services local ports, or all services a SOCKS5 proxy", Args: cobra.NoArgs,
+		Example: "  holdfast proxy --service wms --listen 127.0.0.1:8080 --service clock --listen udp://127.0.0.1:1123\n" +
+			"  holdfast proxy --socks5 --listen 127.0.0.1:1080   # curl -x socks5h://127.0.0.1:1080 http://wms/",
+	}
+	command.Flags().StringArrayVar(&services, "service", nil, "`NAME` of the service (repeatable, one for each --listen)")
+	socks5 := command.Flags().Bool("socks5", false, "serve SOCKS5, with services' names and addresses as hosts")
+	command.Flags().StringArrayVar(&addresses, "listen", nil, "local `HOST:PORT` or udp://HOST:PORT (repeatable); whoever can reach it acts as this identity")
+	_ = command.MarkFlagRequired("listen")
+	command.MarkFlagsOneRequired("service", "socks5")
+	command.MarkFlagsMutuallyExclusive("service", "socks5")
+	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
+		return serveProxy(ctx, overlay, entries, a.newLogger())
+	})
+	prependCheck(command, func() (err error) {
+		entries, err = parseProxyEntries(services, addresses, *socks5)
+		return err
+	})
+	return command
+}
+
+// prependCheck makes command call check before it runs.
+func prependCheck(command *cobra.Command, check func() error) {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := check(); err != nil {
+			return asUsageError(err)
+		}
+		return run(command, arguments)
+	}
+}
+
+// parseProxyEntries pairs services and addresses in order. A single service takes every address.
+func parseProxyEntries(services, addresses []string, isSOCKS5 bool) ([]proxyEntry, error) {
+	if isSOCKS5 {
+		services = []string{""}
+	} else if len(services) == 0 || slices.Contains(services, "") {
+		return nil, newUsageError("--service is empty")
+	}
+	if len(services) != 1 && len(services) != len(addresses) {
+		return nil, newUsageError("%d --service flags have %d --listen flags, expected one for each", len(services), len(addresses))
+	}
+	entries := make([]proxyEntry, len(addresses))
+	for index, text := range addresses {
+		network, hostPort, err := address.SplitScheme(text)
+		if err != nil {
+			return nil, newUsageError("--listen=%v", err)
+		}
+		if err := checkAddress("listen", hostPort); err != nil {
+			return nil, err
+		}
+		if isSOCKS5 && network == address.UDP {
+			return nil, newUsageError("--socks5 serves TCP only, but --listen=%q", text)
+		}
+		entries[index] = proxyEntry{service: services[index%len(services)], network: network, address: hostPort}
+	}
+	return entries, nil
+}
+
+// proxyServer serves the entries of one proxy command.
+type proxyServer struct {
+	dial   tunnel.DialFunc
+	logger *slog.Logger
+	table  atomic.Pointer[address.Table]
+	// hasTable is closed once table holds the identity's services instead of none.
+	hasTable chan struct{}
+}
+
+func serveProxy(ctx context.Context, overlay *sdk.Client, entries []proxyEntry, logger *slog.Logger) error {
+	p := &proxyServer{dial: newDialFunc(overlay), logger: logger, hasTable: make(chan struct{})}
+	p.table.Store(address.NewTable(nil))
+	// Every socket is bound before any is announced, so that a conflict serves nothing.
+	sockets := make([]io.Closer, len(entries))
+	for index, entry := range entries {
+		var err error
+		if entry.network == address.UDP {
+			sockets[index], err = net.ListenPacket(entry.network, entry.address)
+		} else {
+			sockets[index], err = (&net.ListenConfig{KeepAliveConfig: relay.KeepAlive}).Listen(ctx, entry.network, entry.address)
+		}
+		if err != nil {
+			return err
+		}
+		defer sockets[index].Close()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index, entry := range entries {
+		group.Go(func() error { return p.serve(ctx, entry.service, sockets[index]) })
+	}
+	group.Go(func() error { return p.followServices(ctx, overlay, entries) })
+	return group.Wait()
+}
+
+func (p *proxyServer) serve(ctx context.Context, service string, socket io.Closer) error {
+	if datagrams, ok := socket.(*net.UDPConn); ok {
+		p.logger.Info("listening", "address", address.UDP+"://"+datagrams.LocalAddr().String(), "service", service)
+		return tunnel.ForwardDatagrams(ctx, datagrams, service, p.dial, p.logger)
+	}
+	listener := socket.(net.Listener)
+	if service == "" {
+		p.logger.Info("listening", "address", listener.Addr().String())
+		return tunnel.ServeSOCKS5(ctx, listener, p.getTable, p.dial, p.logger)
+	}
+	p.logger.Info("listening", "address", listener.Addr().String(), "service", service)
+	return tunnel.Forward(ctx, listener, service, p.dial, p.logger)
+}
+
+// followServices keeps the table current for SOCKS5. Fixed services need it once, to warn about a misspelled name.
+func (p *proxyServer) followServices(ctx context.Context, overlay *sdk.Client, entries []proxyEntry) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	announceTable := sync.OnceFunc(func() { close(p.hasTable) })
+	return watchTable(ctx, overlay, p.logger, func(table *address.Table) {
+		p.table.Store(table)
+		announceTable()
+		for _, entry := range entries {
+			if entry.service == "" {
+				return
+			}
+			if found := table.FindService(entry.service); found == nil || found.Name != entry.service {
+				p.logger.Warn("the service does not exist or no policy lets this identity dial it: see holdfast services", "service", entry.service)
+			}
+		}
+		cancel()
+	})
+}
+
+func (p *proxyServer) getTable(ctx context.Context) *address.Table {
+	select {
+	case <-p.hasTable:
+	case <-ctx.Done():
+	case <-time.After(firstTableTimeout):
+	}
+	return p.table.Load()
+}

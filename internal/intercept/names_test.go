@@ -1,0 +1,52 @@
+package intercept
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+var smallRange = netip.MustParsePrefix("198.18.0.0/24")
+
+func TestNamesKeepTheirAddressesAcrossRestarts(t *testing.T) {
+	// 100 names in 256 addresses collide often, so their order matters.
+	const nameCount = 100
+	path := filepath.Join(t.TempDir(), "names")
+	first := loadNameTable(smallRange, path, discardLogger)
+	names := map[netip.Addr]string{}
+	for index := range nameCount {
+		name := fmt.Sprintf("printer-%d.example", index)
+		names[first.AssignAddress(name)] = name
+	}
+	if len(names) != nameCount {
+		t.Fatalf("%d names got %d addresses", nameCount, len(names))
+	}
+	// A crash may leave the last line incomplete.
+	taken := first.AssignAddress("printer-0.example")
+	if err := os.WriteFile(path, append(mustSucceed(os.ReadFile(path)), taken.String()+" printer-1"...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	loadNameTable(smallRange, path, discardLogger).AssignAddress("added.example")
+	restarted := loadNameTable(smallRange, path, discardLogger)
+	for ip, expected := range names {
+		if actual := restarted.FindName(ip); actual != expected {
+			t.Errorf("FindName(%s) = %q, expected %q", ip, actual, expected)
+		}
+	}
+}
+
+func TestFullNameTableKeepsNamesInUse(t *testing.T) {
+	table := loadNameTable(smallRange, "", discardLogger)
+	used := table.AssignAddress("used.example")
+	for index := range 1000 {
+		ip := table.AssignAddress(fmt.Sprintf("%d.example", index))
+		if octet := ip.As4()[3]; !smallRange.Contains(ip) || octet < reservedAddressCount || octet == 255 {
+			t.Fatalf("address = %s is reserved or outside the range", ip)
+		}
+		if name := table.FindName(used); name != "used.example" {
+			t.Fatalf("FindName(%s) = %q after %d other names", used, name, index)
+		}
+	}
+}

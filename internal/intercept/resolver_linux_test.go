@@ -1,0 +1,53 @@
+package intercept
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+func TestResolvConfChangeIsReversible(t *testing.T) {
+	own, other := newMarker("holdfast0"), newMarker("holdfast1")
+	server := netip.MustParseAddr("198.18.0.2")
+	for original, expectedServers := range map[string]string{
+		"": "[198.18.0.2:53]",
+		"# comment\nsearch example\nnameserver 192.0.2.1":       "[198.18.0.2:53 192.0.2.1:53]",
+		"nameserver 192.0.2.1\r\noptions ndots:2 rotate\n\n":    "[198.18.0.2:53]",
+		other.apply("", netip.MustParseAddr("10.0.0.2"), false): "[198.18.0.2:53 10.0.0.2:53]",
+	} {
+		changed := own.apply(original, server, false)
+		if servers := fmt.Sprint(parseNameServers(changed)); servers != expectedServers {
+			t.Errorf("%q: servers = %s, expected %s", original, servers, expectedServers)
+		}
+		if again := own.apply(changed, server, false); again != changed {
+			t.Errorf("a second apply gave %q, expected %q", again, changed)
+		}
+		if restored := own.undo(changed); restored != original {
+			t.Errorf("undo = %q, expected %q", restored, original)
+		}
+	}
+}
+
+func TestTwoTunnelsDoNotForwardToEachOther(t *testing.T) {
+	first, second := newMarker("holdfast0"), newMarker("holdfast1")
+	firstServer, secondServer := netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr("10.0.0.2")
+	content := second.apply(first.apply("nameserver 192.0.2.1\n", firstServer, false), secondServer, false)
+	if again := first.apply(content, firstServer, false); again != content {
+		t.Errorf("the first tunnel changed %q to %q", content, again)
+	}
+	for own, expected := range map[marker]string{first: "[192.0.2.1:53]", second: "[198.18.0.2:53 192.0.2.1:53]"} {
+		if actual := fmt.Sprint(own.listNextServers(content)); actual != expected {
+			t.Errorf("servers after %q = %s, expected %s", own.added, actual, expected)
+		}
+	}
+}
+
+func TestWidenDomainsMeetsLimit(t *testing.T) {
+	domains := []string{"a.site1.example", "b.site1.example", "holdfast.internal", "site2.example"}
+	for limit, expected := range map[int][]string{4: domains, 3: {"holdfast.internal", "site1.example", "site2.example"}, 2: {"example", "internal"}, 1: {"."}} {
+		if actual := widenDomains(domains, limit); !slices.Equal(actual, expected) {
+			t.Errorf("widenDomains(limit=%d) = %v, expected %v", limit, actual, expected)
+		}
+	}
+}

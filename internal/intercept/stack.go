@@ -1,0 +1,171 @@
+package intercept
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.zx2c4.com/wireguard/tun"
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv6"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+
+	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+)
+
+const (
+	nicID = 1
+	// packetOffset leaves room for the header that the device puts before a packet.
+	packetOffset  = 16
+	maxPacketSize = 65535
+	// tcpBufferSize is each connection's window in either direction. It covers 2 ms of a gigabit LAN.
+	tcpBufferSize = 256 << 10
+)
+
+type packetBuffer [packetOffset + maxPacketSize]byte
+
+var packetPool = sync.Pool{New: func() any { return new(packetBuffer) }}
+
+// routeFunc returns false unless a service covers destination.
+type routeFunc func(network string, destination netip.AddrPort) (address.Route, bool)
+
+// packetStack ends the TCP connections and UDP flows that arrive on a TUN device, whatever their destination.
+type packetStack struct {
+	// ctx ends every connection and flow.
+	ctx       context.Context
+	stack     *stack.Stack
+	link      *deviceLink
+	findRoute routeFunc
+	dial      tunnel.DialFunc
+	flows     *tunnel.Flows
+	logger    *slog.Logger
+	// connectionSlots holds a value for each TCP connection that is being dialed or relayed.
+	connectionSlots chan struct{}
+	// datagramCount supplies the IPv4 IDs of UDP replies.
+	datagramCount atomic.Uint32
+}
+
+func newPacketStack(ctx context.Context, device tun.Device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
+	s := &packetStack{
+		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
+		connectionSlots: make(chan struct{}, tunnel.MaxConnections),
+		link:            &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
+		stack: stack.New(stack.Options{
+			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
+			TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+		}),
+	}
+	s.flows = &tunnel.Flows{
+		Dial: dial, Reply: s.writeDatagram, Logger: logger,
+		FindRoute: func(key tunnel.FlowKey) (address.Route, bool) { return findRoute(address.UDP, key.Destination) },
+	}
+	for _, err := range []tcpip.Error{
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))),
+		// RACK takes a delayed goroutine for a lost segment on a path whose round trip is microseconds.
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBufferSize, Max: tcpBufferSize}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 2 * tcpBufferSize, Max: 2 * tcpBufferSize}),
+		s.stack.CreateNIC(nicID, s.link),
+		s.stack.SetPromiscuousMode(nicID, true),
+		s.stack.SetSpoofing(nicID, true),
+	} {
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("configure the TCP/IP stack: %s", err)
+		}
+	}
+	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, tcpBufferSize, tunnel.MaxConnections, s.handleConnect).HandlePacket)
+	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
+	return s, nil
+}
+
+// Close aborts what is still open.
+func (s *packetStack) Close() { s.stack.Close() }
+
+// Listen returns the sockets for a server at an IPv4 address inside the stack.
+func (s *packetStack) Listen(local netip.AddrPort) (net.PacketConn, net.Listener, error) {
+	full := tcpip.FullAddress{NIC: nicID, Addr: tcpip.AddrFrom4(local.Addr().As4()), Port: local.Port()}
+	if err := s.stack.AddProtocolAddress(nicID, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: full.Addr.WithPrefix()}, stack.AddressProperties{}); err != nil {
+		return nil, nil, fmt.Errorf("add address=%s: %s", local.Addr(), err)
+	}
+	packetConn, err := gonet.DialUDP(s.stack, &full, nil, ipv4.ProtocolNumber)
+	if err != nil {
+		return nil, nil, err
+	}
+	listener, err := gonet.ListenTCP(s.stack, full, ipv4.ProtocolNumber)
+	return packetConn, listener, err
+}
+
+// ReadPackets delivers the device's packets until it is closed.
+func (s *packetStack) ReadPackets() error {
+	device := s.link.device
+	buffers, sizes := make([][]byte, device.BatchSize()), make([]int, device.BatchSize())
+	for index := range buffers {
+		buffers[index] = new(packetBuffer)[:]
+	}
+	for {
+		packetCount, err := device.Read(buffers, sizes, packetOffset)
+		for index := range packetCount {
+			s.deliverPacket(buffers[index][packetOffset:][:sizes[index]])
+		}
+		switch {
+		case err == nil, errors.Is(err, tun.ErrTooManySegments):
+		case s.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, os.ErrClosed):
+			return errors.New("the TUN device was deleted")
+		default:
+			return fmt.Errorf("read the TUN device: %w", err)
+		}
+	}
+}
+
+func (s *packetStack) deliverPacket(data []byte) {
+	protocol := ipv4.ProtocolNumber
+	if header.IPVersion(data) == header.IPv6Version {
+		protocol = ipv6.ProtocolNumber
+	}
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
+	s.link.InjectInbound(protocol, packet)
+	packet.DecRef()
+}
+
+// deviceLink is a channel.Endpoint that writes to the device instead of queueing.
+type deviceLink struct {
+	*channel.Endpoint
+	device tun.Device
+}
+
+// WritePackets implements stack.LinkEndpoint. A packet that the device refuses is lost, as on any link.
+func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
+	frame := packetPool.Get().(*packetBuffer)
+	defer packetPool.Put(frame)
+	for _, packet := range packets.AsSlice() {
+		data := frame[:packetOffset]
+		for _, part := range packet.AsSlices() {
+			data = append(data, part...)
+		}
+		_, _ = l.device.Write([][]byte{data}, packetOffset)
+	}
+	return packets.Len(), nil
+}
+
+func toAddrPort(ip tcpip.Address, port uint16) netip.AddrPort {
+	converted, _ := netip.AddrFromSlice(ip.AsSlice())
+	return netip.AddrPortFrom(converted, port)
+}
