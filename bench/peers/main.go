@@ -1,4 +1,4 @@
-// Command peers measures etcd and Consul with the load generator of holdfast-sim bench.
+// Command peers measures etcd, Consul and other overlay networks beside Holdfast.
 package main
 
 import (
@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/bench/peers/overlay"
 )
 
 func main() {
@@ -15,8 +17,9 @@ func main() {
 		runEtcdServer(os.Args[1:])
 		return
 	}
-	root := &cobra.Command{Use: "peers", Short: "Measure etcd and Consul as holdfast-sim bench measures Holdfast", SilenceUsage: true}
+	root := &cobra.Command{Use: "peers", Short: "Measure other systems with the work that Holdfast is measured with", SilenceUsage: true}
 	root.AddCommand(newEtcdLookupCommand(), newEtcdWriteCommand(), newConsulLookupCommand())
+	root.AddCommand(overlay.NewCommands()...)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

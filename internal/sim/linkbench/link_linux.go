@@ -70,7 +70,7 @@ func (o *linkOptions) measureLink(ctx context.Context, bed *testbed.Testbed, mea
 		return result, err
 	}
 	// Direct TCP goes first, so that it has the line to itself.
-	dialDirect := newDialFunc(site, targetAddress)
+	dialDirect := site.NewDialFunc(targetAddress)
 	if result.Direct, err = o.measurePath(ctx, core, measured, func() (bulk, probe workload.DialFunc, err error) {
 		return dialDirect, dialDirect, nil
 	}); err != nil {

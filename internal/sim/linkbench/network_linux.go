@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/testbed"
 	"github.com/wirrin-logistics/holdfast/internal/sim/workload"
@@ -53,12 +52,8 @@ func (n *network) startProxy(ctx context.Context, namespace *testbed.Namespace, 
 	if _, err := n.StartDevice(ctx, namespace, name, commandLine); err != nil {
 		return nil, err
 	}
-	dial := newDialFunc(namespace, address)
+	dial := namespace.NewDialFunc(address)
 	return dial, n.bed.WaitUntilReady(ctx, func() error { return dial.Connect(ctx) })
-}
-
-func newDialFunc(namespace *testbed.Namespace, address string) workload.DialFunc {
-	return func(ctx context.Context) (net.Conn, error) { return namespace.Dial(ctx, address) }
 }
 
 // readPeakMemory returns each process's peak RSS in MiB. It fails if a process has exited.

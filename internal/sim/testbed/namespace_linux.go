@@ -11,6 +11,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
+
+	"github.com/wirrin-logistics/holdfast/internal/sim/workload"
 )
 
 // Namespace is a network namespace with no name. The kernel removes it with its last process and socket.
@@ -67,6 +69,11 @@ func (n *Namespace) Dial(ctx context.Context, address string) (conn net.Conn, er
 		return err
 	})
 	return conn, err
+}
+
+// NewDialFunc returns a function that connects to address from the namespace.
+func (n *Namespace) NewDialFunc(address string) workload.DialFunc {
+	return func(ctx context.Context) (net.Conn, error) { return n.Dial(ctx, address) }
 }
 
 // Listen listens in the namespace.

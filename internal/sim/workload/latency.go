@@ -139,6 +139,17 @@ func (dial DialFunc) Connect(ctx context.Context) error {
 	return err
 }
 
+// Exchange sends one message, and returns when its reply has arrived.
+func (e Echo) Exchange(timeout time.Duration) error {
+	if err := e.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	if _, err := e.Write(makeMessage(1)); err != nil {
+		return err
+	}
+	return receiveMessage(e, 1)
+}
+
 // Measure sends messages on schedule without waiting for replies. Those that
 // have no reply within timeout of the schedule's end fail, and break the connection.
 func (e Echo) Measure(ctx context.Context, schedule Schedule, timeout time.Duration) (Latencies, error) {
