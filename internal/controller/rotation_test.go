@@ -123,6 +123,9 @@ func TestReplacingAStolenController(t *testing.T) {
 		t.Errorf("refreshed credentials have controllers %q and %d revoked issuers", refreshed.Controllers, len(refreshed.RevokedIssuers))
 	}
 
+	if err := c.admin.WaitForRemoval(ctx, "c3", c.admin.Index()); err != nil {
+		t.Fatal(err)
+	}
 	outputDirectory := t.TempDir()
 	c.files.Controllers[2] = must(bootstrap.AddController(ctx, c.admin, c.files.RootKeyFile, c.describeMember(2), outputDirectory))
 	c.startAll()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // maxRunTime keeps a run within the hour for which request IDs are remembered.
@@ -27,7 +26,7 @@ func (w *world) injectFault() {
 	duration := w.drawDuration(choose(w, 300*time.Millisecond, 3*time.Second, 12*time.Second))
 	choose(w,
 		w.restart, w.restart, w.reboot, w.restartMany, w.pause, w.partition, w.partition, w.isolate, w.cutLinks,
-		w.stallDisk, w.fillDisk, w.wipeDisk, w.rollBackDisk, w.rollBackDisk, w.stepWallClock,
+		w.stallDisk, w.fillDisk, w.wipeDisk, w.rollBackDisk, w.rollBackDisk, w.rollBackBesideRestartedWitnesses, w.restartRouters, w.stepWallClock,
 		w.suspendAll, w.suspendAll, w.transferLeader, w.recoverSurvivors,
 	)(target, duration)
 }
@@ -144,7 +143,7 @@ func (w *world) canDegrade(target *machine) bool {
 			count++
 		}
 	}
-	return w.recovery == nil && !w.profile.onlyWallClocks && count <= len(w.machines)/2
+	return w.recovery == nil && count <= len(w.machines)/2
 }
 
 func (w *world) wipeDisk(target *machine, duration time.Duration) {
@@ -155,37 +154,22 @@ func (w *world) wipeDisk(target *machine, duration time.Duration) {
 	}
 }
 
-// rollBackDisk restores an older copy of the disk, provided that a witness has heard a later write.
-func (w *world) rollBackDisk(target *machine, duration time.Duration) {
-	old := target.oldDisk.readCounter()
-	witnessed := compareCounters(w.router.counters[target.id], old) > 0
-	if !w.profile.routerKeepsCounter {
-		// A copy from a recovery's sole voter waits for no peer, so only a router is sure to be heard.
-		wasSoleVoter := old.ClusterEpoch > 0 && old.RaftId>>32 == 1
-		witnessed = !wasSoleVoter && !slices.ContainsFunc(w.machines, func(other *machine) bool {
-			return other != target && !slices.ContainsFunc(other.disk.log.GetMetadata().GetWitnessed(), func(heard *wirev1.DiskCounter) bool {
-				return heard.ControllerId == uint32(target.id) && compareCounters(heard, old) > 0
-			})
-		})
-	}
-	if !witnessed || !w.canDegrade(target) {
-		return
-	}
-	w.recordFault("old disk", target, duration)
-	w.restart(target, duration)
-	target.disk, target.degraded, target.undetectable = target.oldDisk.clone(), true, !w.profile.routerKeepsCounter
-	if w.drawChance(0.5) {
-		w.partition(target, duration+6*time.Second)
-	}
+// mayStartTimeAlone reports whether a cold start may lack any second clock: no router knows the
+// time, and a recovery leaves one voter or the cluster shrinks to two controllers.
+func (w *world) mayStartTimeAlone() bool {
+	return !w.router.knowsTime && (w.recovery != nil || w.getLatestEpoch() > 0 || w.profile.changesMembership && len(w.machines) == 3)
 }
 
 // stepWallClock keeps at most one wall clock wrong.
 func (w *world) stepWallClock(target *machine, duration time.Duration) {
 	// Peers remember a wall clock for a while, so a correction must be older than the next step.
-	if !w.router.knowsTime && !w.profile.onlyWallClocks || w.now-max(w.wallSteppedAt, w.suspendedUntil) < 3*time.Second {
+	if w.mayStartTimeAlone() || w.now-max(w.wallSteppedAt, w.suspendedUntil) < 3*time.Second {
 		return
 	}
 	w.recordFault("wall-clock step", target, duration)
+	if !w.router.knowsTime {
+		w.counts["wall-clock step without routers"]++
+	}
 	w.wallSteppedAt = w.now
 	for _, other := range w.machines {
 		if other.wallOffset != 0 {
@@ -218,7 +202,7 @@ func (w *world) getLatestEpoch() uint64 {
 // recoverSurvivors turns off all machines but a minority, and runs a forced recovery on target.
 func (w *world) recoverSurvivors(target *machine, duration time.Duration) {
 	p := target.process
-	if w.recovery != nil || w.profile.onlyWallClocks || !p.isRunning() || w.isRemovable(target) || p.core.Epoch().GetNumber() != w.getLatestEpoch() {
+	if w.recovery != nil || !w.router.knowsTime && w.wallSteppedAt != 0 || !p.isRunning() || w.isRemovable(target) || p.core.Epoch().GetNumber() != w.getLatestEpoch() {
 		return
 	}
 	w.recordFault("recovery attempt", target, duration)
@@ -238,6 +222,9 @@ func (w *world) recoverSurvivors(target *machine, duration time.Duration) {
 			w.writeTrace("recovery from %v: %+v, %v", names, report, err)
 			if err == nil {
 				w.counts["recovery"]++
+				if w.faulty && w.drawChance(0.5) {
+					w.restoreSoleVoter(target)
+				}
 			}
 			w.endRecovery()
 		})

@@ -76,7 +76,7 @@ type machine struct {
 	held bool
 	// servedIndex is the greatest index that the machine has served while ready, and appliedIndex at all.
 	servedIndex, appliedIndex uint64
-	// undetectable is set while an old disk may run without meeting any witness.
+	// undetectable is set while an old disk runs that no router can expose. It may then serve an older index.
 	undetectable bool
 	// hasMissedTime is set once the monotonic clock has skipped counting some time.
 	hasMissedTime bool

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
@@ -77,7 +78,13 @@ func (w *world) probe() {
 		}
 		w.router.receiveStatus(p)
 		w.checkLease(p)
-		if m.degraded && w.recovery == nil && p.heardByRouter && w.isVoterWithQuorum(p) {
+		if diverged := m.disk.log.GetMetadata().GetDivergedIds(); len(diverged) > 0 {
+			w.reportViolation("P1 false divergence", "controller %d has stopped because of controllers %d", m.id, diverged)
+		}
+		// A peer that is still off may yet expose an old disk.
+		isUnreachable := func(member core.MemberStatus) bool { return !member.Reachable }
+		mayBeExposed := m.undetectable && slices.ContainsFunc(p.core.Status().Members, isUnreachable)
+		if m.degraded && !mayBeExposed && w.recovery == nil && p.heardByRouter && w.isVoterWithQuorum(p) {
 			w.counts["rejoined"]++
 			m.degraded, m.undetectable = false, false
 		}

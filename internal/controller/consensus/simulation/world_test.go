@@ -47,9 +47,6 @@ type profile struct {
 	routerKeepsTime    bool
 	// changesMembership deletes and adds the last controller.
 	changesMembership bool
-	// onlyWallClocks steps wall clocks while no router knows the time. A cold
-	// start can then outvote one of three clocks, so five voters stay intact.
-	onlyWallClocks bool
 }
 
 // violation ends a run. It travels as a panic, because checkers run inside the core's callbacks.
@@ -102,7 +99,6 @@ func newWorld(seed uint64, trace func(string)) *world {
 	for i, region := range choose(w, []string{"east", "east", "east", "central", "west"}, []string{"east", "central", "west"}) {
 		w.machines = append(w.machines, &machine{world: w, id: ids.Controller(i + 1), region: region})
 	}
-	w.profile.onlyWallClocks = !w.profile.routerKeepsTime && !w.profile.changesMembership && len(w.machines) == 5 && w.drawChance(0.5)
 	w.writeTrace("profile %+v with %d members", w.profile, len(w.machines))
 	return w
 }

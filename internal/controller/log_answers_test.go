@@ -1,0 +1,133 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// submitTransaction returns the first error that is not transient.
+func (c *testCluster) submitTransaction(requestID string, transaction *apiv1.Transaction) (index uint64, err error) {
+	c.t.Helper()
+	waitUntil(c.t, "request "+requestID+" has an outcome", func() bool {
+		var response *apiv1.ApplyResponse
+		response, err = c.admin.Apply(c.t.Context(), &apiv1.ApplyRequest{RequestId: requestID, Transaction: transaction})
+		index = response.GetIndex()
+		return !errors.Is(err, apierror.NoQuorum) && !errors.Is(err, apierror.OutcomeUnknown) && !errors.Is(err, apierror.NotReady)
+	})
+	return index, err
+}
+
+func TestRequestIDBelongsToOneContent(t *testing.T) {
+	c := startCluster(t, 1)
+	transaction := store.Put(&apiv1.Service{Name: "first"})
+	firstIndex := must(c.submitTransaction("deploy", transaction))
+	transaction.Puts[0].Source = "moved.yaml:3"
+	if index := must(c.submitTransaction("deploy", transaction)); index != firstIndex {
+		t.Errorf("index of a retry from another file = %d, expected %d", index, firstIndex)
+	}
+	_, err := c.submitTransaction("deploy", store.Put(&apiv1.Service{Name: "second"}))
+	requireCode(t, "other content under the same request ID", err, apierror.Conflict)
+}
+
+func TestResolveByAnotherAdminIsUnknown(t *testing.T) {
+	c := startCluster(t, 1)
+	other := c.connect(c.enroll(&apiv1.Identity{Name: "other", Admin: new(true)}))
+	must(c.submitTransaction("grant", store.Put(&apiv1.Service{Name: "granted"})))
+	for requestID, expectedUnknown := range map[string]bool{"grant": true, "unused": false} {
+		response := retryTransient(t, func(ctx context.Context) (*apiv1.ResolveRequestResponse, error) {
+			return other.ResolveRequest(ctx, requestID)
+		})
+		if response.Applied || (response.UnknownReason != "") != expectedUnknown {
+			t.Errorf("request %q: response = %v, expected unknown: %t", requestID, response, expectedUnknown)
+		}
+	}
+}
+
+func TestExpectedIndexFromBeforeARecoveryConflicts(t *testing.T) {
+	c := startCluster(t, 3)
+	earlier := store.Put(&apiv1.Service{Name: "earlier"})
+	earlier.ExpectedIndex = c.putObjects(&apiv1.Service{Name: "read"}).Index
+	earlierIndex := must(c.submitTransaction("earlier", earlier))
+	c.loseQuorum(0, 1)
+	waitUntil(t, "the recovery succeeds", func() bool {
+		_, err := client.Recover(t.Context(), c.files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})
+		return err == nil
+	})
+	conditional := store.Put(&apiv1.Service{Name: "conditional"})
+	conditional.ExpectedIndex = earlierIndex + 1
+	_, err := c.admin.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: conditional, DryRun: true})
+	requireCode(t, "dry run at a lost index", err, apierror.Conflict)
+	_, err = c.submitTransaction("lost", conditional)
+	requireCode(t, "write at a lost index", err, apierror.Conflict)
+	if index := must(c.submitTransaction("earlier", earlier)); index != earlierIndex {
+		t.Errorf("index of a retry = %d, expected the first result's %d", index, earlierIndex)
+	}
+	conditional.ExpectedIndex = c.admin.Index()
+	must(c.submitTransaction("current", conditional))
+}
+
+func TestRemovalThatLeavesNoMajorityIsRefused(t *testing.T) {
+	c := startCluster(t, 5)
+	c.stopControllers(0, 1)
+	waitUntil(t, "the survivors notice", func() bool {
+		return !slices.ContainsFunc(c.controllers[2:], func(running *controller.Controller) bool {
+			members := running.Status().Members
+			return members[0].Reachable || members[1].Reachable
+		})
+	})
+	removeController := func(requestID, name string) error {
+		index, err := c.submitTransaction(requestID, &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: name}}})
+		if err != nil {
+			return err
+		}
+		return c.admin.WaitForRemoval(t.Context(), name, index)
+	}
+	requireCode(t, "removal of a voter that the majority needs", removeController("early", "c3"), apierror.Conflict)
+	if err := errors.Join(removeController("dead", "c1"), removeController("live", "c3")); err != nil {
+		t.Fatal(err)
+	}
+	if written := c.putObjects(&apiv1.Service{Name: "later"}); c.controllers[2].Status().Index >= written.Index {
+		t.Errorf("the removed controller received index=%d", written.Index)
+	}
+}
+
+// offsetClock is the system clock with an error in its wall clock.
+type offsetClock struct {
+	clock.System
+	offset *atomic.Int64
+}
+
+func (c offsetClock) Wall() time.Time { return c.System.Wall().Add(time.Duration(c.offset.Load())) }
+
+func TestSlowClusterTimeIsReportedAndStepped(t *testing.T) {
+	c := newCluster(t, 3, bootstrap.Plan{})
+	var offset atomic.Int64
+	offset.Store(int64(-10 * time.Minute))
+	for index := range c.controllers {
+		c.startController(index, controller.Options{Clock: offsetClock{offset: &offset}})
+	}
+	c.startAll()
+	offset.Store(0)
+	hasWarning := func(running *controller.Controller) bool {
+		return slices.ContainsFunc(running.Status().Warnings, func(warning string) bool { return strings.Contains(warning, "step-time") })
+	}
+	waitUntil(t, "status reports the offset", func() bool { return hasWarning(c.controllers[0]) })
+	waitUntil(t, "the step is accepted", func() bool {
+		_, err := c.admin.StepTime(t.Context(), false)
+		return err == nil
+	})
+	waitUntil(t, "every controller has stepped", func() bool { return !slices.ContainsFunc(c.controllers, hasWarning) })
+}
