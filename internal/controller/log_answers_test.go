@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -40,6 +41,15 @@ func TestRequestIDBelongsToOneContent(t *testing.T) {
 	}
 	_, err := c.submitTransaction("deploy", store.Put(&apiv1.Service{Name: "second"}))
 	requireCode(t, "other content under the same request ID", err, apierror.Conflict)
+
+	c.putObjects(&apiv1.Identity{Name: "a"}, &apiv1.Identity{Name: "b"})
+	request := &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "a"}, Secret: bytes.Repeat([]byte{1}, 32)}
+	if first, retry := c.createToken(request), c.createToken(request); first != retry {
+		t.Error("a retry returned another enrollment token")
+	}
+	request.Target = &apiv1.CreateEnrollmentRequest_Name{Name: "b"}
+	_, err = c.admin.CreateEnrollment(t.Context(), request)
+	requireCode(t, "another target under the same secret", err, apierror.Conflict)
 }
 
 func TestResolveByAnotherAdminIsUnknown(t *testing.T) {

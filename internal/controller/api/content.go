@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -11,17 +12,31 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// hashContent returns a nonzero hash of what transaction asks for, before its actor is set.
-// It omits the file positions, which a retry from another path changes.
-func hashContent(transaction *apiv1.Transaction) (uint64, error) {
-	content := transaction.CloneVT()
-	clearSources(content.ProtoReflect())
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(content)
-	if err != nil {
-		return 0, apierror.New(apierror.InvalidArgument, "encode the transaction: %v", err)
+// hashContent returns a nonzero hash of what messages ask for. It omits the
+// file positions, which a retry from another path changes.
+func hashContent(messages ...proto.Message) (uint64, error) {
+	digest := sha256.New()
+	for _, message := range messages {
+		content := proto.Clone(message)
+		clearSources(content.ProtoReflect())
+		options := protodelim.MarshalOptions{MarshalOptions: proto.MarshalOptions{Deterministic: true}}
+		if _, err := options.MarshalTo(digest, content); err != nil {
+			return 0, apierror.New(apierror.InvalidArgument, "encode the request: %v", err)
+		}
 	}
-	digest := sha256.Sum256(encoded)
-	return binary.BigEndian.Uint64(digest[:]) | 1, nil
+	return binary.BigEndian.Uint64(digest.Sum(nil)) | 1, nil
+}
+
+// hashTransaction is hashContent before the actor is set. It copies one object at a time, and not the whole transaction.
+func hashTransaction(transaction *apiv1.Transaction) (uint64, error) {
+	puts := transaction.Puts
+	transaction.Puts = nil
+	defer func() { transaction.Puts = puts }()
+	messages := []proto.Message{transaction}
+	for _, object := range puts {
+		messages = append(messages, object)
+	}
+	return hashContent(messages...)
 }
 
 func clearSources(message protoreflect.Message) {

@@ -98,7 +98,12 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 		}
 		transaction = store.Put(&apiv1.EnrollmentToken{SecretHash: secretHash, TargetKind: target.Kind, Target: target.Name, ExpiryMs: expiryMs})
 	}
-	applied, err := s.commitAsAdmin(ctx, admin, fmt.Sprintf("enrollment-%x", secretHash), transaction)
+	// A retry has a later expiry in its transaction, so the request identifies the content.
+	contentHash, err := hashContent(request)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := s.commitContentAsAdmin(ctx, admin, fmt.Sprintf("enrollment-%x", secretHash), transaction, contentHash)
 	if err != nil {
 		return nil, err
 	}

@@ -168,7 +168,7 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	contentHash, err := hashContent(request.Transaction)
+	contentHash, err := hashTransaction(request.Transaction)
 	if err != nil {
 		return nil, err
 	}

@@ -292,3 +292,46 @@ func TestPauseOfAHealthyMemberRefusesNothing(t *testing.T) {
 		t.Errorf("response = %+v, expected an acknowledgement", write.response)
 	}
 }
+
+func TestRestartedMemberSpendsTheVoteThatItMayHaveLost(t *testing.T) {
+	w := startThreeMembers()
+	candidate, restored := w.machines[0], w.machines[1]
+	for _, m := range w.machines {
+		m.crash()
+	}
+	hardState := candidate.disk.log.HardState.CloneVT()
+	hardState.Term++
+	candidate.disk.log.HardState = hardState
+	for _, m := range w.machines {
+		m.start()
+	}
+	w.advance(220 * time.Millisecond)
+	if actual := restored.disk.log.HardState; actual.Term != hardState.Term || actual.Vote != restored.disk.readCounter().RaftId {
+		t.Errorf("hard state = %v, expected a vote for itself in term=%d", actual, hardState.Term)
+	}
+}
+
+func TestColdStartWaitsForAThirdWallClock(t *testing.T) {
+	w := startThreeMembers()
+	w.repeat(time.Second, func() {})
+	for _, m := range w.machines {
+		m.crash()
+		m.boot()
+	}
+	w.advance(time.Hour)
+	w.machines[0].wallOffset = -24 * time.Hour
+	for _, m := range w.machines[:2] {
+		m.start()
+		m.process.core.TrustDisk()
+	}
+	w.advance(10 * time.Second)
+	first, second := w.machines[0].process, w.machines[1].process
+	if !first.readLease().ClusterTime.IsZero() || !first.core.Status().HasWallConflict && !second.core.Status().HasWallConflict {
+		t.Fatalf("lease = %+v, expected no cluster time and a reported conflict", first.readLease())
+	}
+	w.machines[2].start()
+	w.advance(5 * time.Second)
+	if offset := first.readLease().ClusterTime.Sub(w.getTrueTime()); offset.Abs() > timeTolerance {
+		t.Errorf("offset of cluster time = %s, expected at most %s", offset, timeTolerance)
+	}
+}
