@@ -42,8 +42,8 @@ func TestRequestIDBelongsToOneContent(t *testing.T) {
 	_, err := c.submitTransaction("deploy", store.Put(&apiv1.Service{Name: "second"}))
 	requireCode(t, "other content under the same request ID", err, apierror.Conflict)
 
-	c.putObjects(&apiv1.Identity{Name: "a"}, &apiv1.Identity{Name: "b"})
-	request := &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "a"}, Secret: bytes.Repeat([]byte{1}, 32)}
+	c.putObjects(&apiv1.Identity{Name: "b"})
+	request := &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Key{Key: &apiv1.EnrollmentKey{Name: "fleet"}}, Secret: bytes.Repeat([]byte{1}, 32)}
 	if first, retry := c.createToken(request), c.createToken(request); first != retry {
 		t.Error("a retry returned another enrollment token")
 	}

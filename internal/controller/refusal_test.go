@@ -204,18 +204,24 @@ func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {
 	defer transport.CloseIdleConnections()
 	body, bodyWriter := io.Pipe()
 	defer bodyWriter.Close()
+	// The logins below hold a slot for a moment, so a stalled request that was shed meanwhile is sent again.
+	stalling, stopStalling := context.WithCancel(t.Context())
+	defer stopStalling()
 	for range 300 {
-		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, c.formatURL(apiv1connect.DeviceServiceLoginProcedure), io.NopCloser(body)))
-		request.Header.Set("Content-Type", "application/json")
 		go func() {
-			if response, err := transport.RoundTrip(request); err == nil {
-				_ = response.Body.Close()
+			for ; stalling.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, c.formatURL(apiv1connect.DeviceServiceLoginProcedure), io.NopCloser(body)))
+				request.Header.Set("Content-Type", "application/json")
+				if response, err := transport.RoundTrip(request); err == nil {
+					_ = response.Body.Close()
+				}
 			}
 		}()
 	}
 	loginAsOverloading := func() error { return discard(c.connect(overloading).Login(t.Context(), "")) }
 	waitUntil(t, "the overloading identity is shed", func() bool { return errors.Is(loginAsOverloading(), apierror.Overloaded) })
 	must(c.connect(idle).Login(t.Context(), ""))
+	stopStalling()
 	_ = bodyWriter.Close()
 	waitUntil(t, "the overloading identity is served again", func() bool { return loginAsOverloading() == nil })
 }

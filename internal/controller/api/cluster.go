@@ -79,7 +79,7 @@ func (s *Server) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 	}
 	keys = append(keys, &apiv1.SigningKey{Id: keyID.Key, PublicKey: credentials.SigningKey(keyID.Key).Public().(ed25519.PublicKey)})
 	update := &apiv1.Update{Body: &apiv1.Update_SetSigningKeys{SetSigningKeys: &apiv1.SetSigningKeys{Controller: credentials.Name, Keys: keys}}}
-	applied, err := s.commitAsAdmin(ctx, admin, "", &apiv1.Transaction{Updates: []*apiv1.Update{update}})
+	applied, err := s.commitAsAdmin(ctx, admin, "", &apiv1.Transaction{Updates: []*apiv1.Update{update}}, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -86,6 +86,11 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 	if current.status.ClusterTime.IsZero() {
 		return nil, apierror.New(apierror.NotReady, "the controller does not know cluster time yet")
 	}
+	// A retry has a later expiry in its transaction, so the request identifies the content.
+	contentHash, err := hashContent(request)
+	if err != nil {
+		return nil, err
+	}
 	expiryMs := current.status.ClusterTime.UnixMilli() + cmp.Or(int64(request.TtlMs), defaultEnrollmentTTL.Milliseconds())
 	var transaction *apiv1.Transaction
 	if key := request.GetKey(); key != nil {
@@ -98,12 +103,7 @@ func (s *Server) commitSecret(ctx context.Context, admin store.Identity, current
 		}
 		transaction = store.Put(&apiv1.EnrollmentToken{SecretHash: secretHash, TargetKind: target.Kind, Target: target.Name, ExpiryMs: expiryMs})
 	}
-	// A retry has a later expiry in its transaction, so the request identifies the content.
-	contentHash, err := hashContent(request)
-	if err != nil {
-		return nil, err
-	}
-	applied, err := s.commitContentAsAdmin(ctx, admin, fmt.Sprintf("enrollment-%x", secretHash), transaction, contentHash)
+	applied, err := s.commitAsAdmin(ctx, admin, fmt.Sprintf("enrollment-%x", secretHash), transaction, contentHash)
 	if err != nil {
 		return nil, err
 	}

@@ -91,13 +91,8 @@ func decodeWrite(written consensus.WriteResult, err error) (*apiv1.ApplyResponse
 	return &apiv1.ApplyResponse{Index: written.Index, RegionDurable: written.RegionDurable, Result: result}, nil
 }
 
-// commitAsAdmin generates a request ID if requestID is empty. A retry returns the first result, whatever its transaction.
-func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction) (*apiv1.ApplyResponse, error) {
-	return s.commitContentAsAdmin(ctx, admin, requestID, transaction, 0)
-}
-
-// commitContentAsAdmin is commitAsAdmin, and refuses a retry with another nonzero contentHash.
-func (s *Server) commitContentAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
+// commitAsAdmin generates a request ID if requestID is empty. It refuses a retry with another nonzero contentHash.
+func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, requestID string, transaction *apiv1.Transaction, contentHash uint64) (*apiv1.ApplyResponse, error) {
 	if requestID == "" {
 		requestID = rand.Text()
 	}
@@ -172,7 +167,7 @@ func (s *Server) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
-	return s.commitContentAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
+	return s.commitAsAdmin(ctx, admin, request.RequestId, request.Transaction, contentHash)
 }
 
 func (s *Server) evaluateDryRun(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
