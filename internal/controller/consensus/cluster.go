@@ -65,10 +65,9 @@ func (n *Node) Recover(ctx context.Context, options RecoveryOptions) (RecoveryRe
 	}
 	if recovery.err == nil && !options.DryRun {
 		// The epoch is durable whatever this returns. The wait lets the caller's next write succeed.
-		for deadline := time.Now().Add(firstRenewalTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(core.TickInterval) {
-			if _, err := n.ReadIndex(ctx); err == nil {
-				break
-			}
+		deadline := time.Now().Add(firstRenewalTimeout)
+		for !n.lease.Status().Quorum && time.Now().Before(deadline) && ctx.Err() == nil {
+			time.Sleep(core.TickInterval / 5)
 		}
 	}
 	return recovery.report, recovery.err

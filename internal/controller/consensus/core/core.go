@@ -197,7 +197,8 @@ func (c *Core) Tick() {
 	c.alignHashBase()
 	c.requestCatchUp()
 	c.advanceRecovery()
-	if c.now >= c.nextStatusAt {
+	// A recovery may have just started an epoch that is not durable yet.
+	if c.now >= c.nextStatusAt && !c.isSuspended() {
 		c.broadcastStatus()
 	}
 }

@@ -73,7 +73,7 @@ func (c *Core) buildCounter() *wirev1.DiskCounter {
 		ClusterEpoch: c.disk.metadata.Epoch.GetNumber(),
 		RaftId:       c.disk.metadata.RaftId,
 		Counter:      c.disk.hardState.DiskCounter,
-		Voting:       c.witness.verified,
+		Voting:       c.witness.verified || c.witness.isFirstStart(),
 	}
 }
 

@@ -57,15 +57,15 @@ func (c *Core) loadWitnesses() {
 		c.findOrAddPeer(ids.Controller(counter.ControllerId)).counter = counter
 	}
 	metadata.Witnessed = nil
-	c.disk.counter = c.buildCounter()
-	start := hardState.DiskCounter
-	hardState.DiskCounter += minCounterGap + c.config.Random.Uint64N(minCounterGap)
+	gap := &peerv1.CounterGap{Start: hardState.DiskCounter, End: hardState.DiskCounter + minCounterGap + c.config.Random.Uint64N(minCounterGap)}
 	if len(metadata.CounterGaps) >= maxCounterGaps {
 		metadata.CounterGaps = slices.Delete(metadata.CounterGaps, 1, 2)
 	}
-	metadata.CounterGaps = append(metadata.CounterGaps, &peerv1.CounterGap{Start: start, End: hardState.DiskCounter})
+	metadata.CounterGaps = append(metadata.CounterGaps, gap)
 	c.witness = witnessState{gaps: metadata.CounterGaps}
 	c.witness.vouched = c.witness.isFirstStart()
+	c.disk.counter = c.buildCounter()
+	hardState.DiskCounter = gap.End
 }
 
 func (c *Core) listWitnessed() []*wirev1.DiskCounter {

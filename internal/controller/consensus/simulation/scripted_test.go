@@ -133,3 +133,21 @@ func TestWriteIsSentAgainOnlyIfItIsLost(t *testing.T) {
 		})
 	}
 }
+
+// The recovery ends inside a tick, which would go on to send a Status.
+func TestPeersHearNoEpochBeforeItIsDurable(t *testing.T) {
+	w := startThreeMembers()
+	survivor := w.machines[2]
+	for _, other := range w.machines {
+		w.network.cuts[other.id][survivor.id].active = true
+	}
+	w.advance(500 * time.Millisecond)
+	options := core.RecoveryOptions{Survivors: []string{"3"}, IgnoreRouters: true}
+	survivor.process.deliver(func() { survivor.process.core.Recover(options, func(core.RecoveryReport, error) {}) })
+	for deadline := w.now + 10*time.Second; survivor.disk.readCounter().ClusterEpoch == 0; w.advance(10 * time.Millisecond) {
+		survivor.stalledUntil = w.now + 500*time.Millisecond
+		if p := w.machines[0].process; p == nil || p.core.Err() != nil || w.now > deadline {
+			t.Fatalf("at %s the epoch is not durable, and a peer is fenced or the recovery is overdue", w.now)
+		}
+	}
+}

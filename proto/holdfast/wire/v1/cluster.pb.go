@@ -102,7 +102,7 @@ type DiskCounter struct {
 	RaftId       uint64                 `protobuf:"varint,3,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
 	Counter      uint64                 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	Signature    []byte                 `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Whether the member took part in Raft when it wrote counter. It is not signed.
+	// Whether the member took part in Raft when it wrote counter, or had never run before. It is not signed.
 	Voting        bool `protobuf:"varint,6,opt,name=voting,proto3" json:"voting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
