@@ -79,7 +79,7 @@ func (s *Server) RotateSigningKey(ctx context.Context, request *apiv1.RotateSign
 	}
 	keys = append(keys, &apiv1.SigningKey{Id: keyID.Key, PublicKey: credentials.SigningKey(keyID.Key).Public().(ed25519.PublicKey)})
 	update := &apiv1.Update{Body: &apiv1.Update_SetSigningKeys{SetSigningKeys: &apiv1.SetSigningKeys{Controller: credentials.Name, Keys: keys}}}
-	applied, err := s.commitAsAdmin(ctx, admin, "", &apiv1.Transaction{Updates: []*apiv1.Update{update}})
+	applied, err := s.commitAsAdmin(ctx, admin, "", &apiv1.Transaction{Updates: []*apiv1.Update{update}}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -101,12 +101,19 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 
 // Backup implements ClusterService.
 func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, stream *connect.ServerStream[apiv1.BackupChunk]) error {
-	if _, err := s.authorizeDiagnosis(ctx, request.MinIndex); err != nil {
+	var err error
+	if request.BlocksOnly {
+		// The status names these blocks at any lease age too.
+		_, err = s.authorizeAdmin(ctx, lease.ClusterStatus)
+	} else {
+		_, err = s.authorizeDiagnosis(ctx, request.MinIndex)
+	}
+	if err != nil {
 		return encodeError(err)
 	}
 	output := bufio.NewWriterSize(chunkWriter{stream}, backupChunkSize)
 	var info consensus.BackupInfo
-	err := s.Blocks.WriteBackupSection(output)
+	err = s.Blocks.WriteBackupSection(output)
 	if err == nil && !request.BlocksOnly {
 		info, err = s.Node.Backup(ctx, output)
 	}
