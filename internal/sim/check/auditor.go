@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 )
 
 // OwnershipAuditor checks the events of one start of one ingress against its
@@ -15,6 +15,8 @@ type OwnershipAuditor struct {
 	// routed has a bit for each sequence that ever had an owner.
 	routed       []uint64
 	highestEpoch ids.Epoch
+	// highestOwner owns every circuit of highestEpoch.
+	highestOwner ids.Controller
 	// takeoverEpoch is the epoch of the last takeover.
 	takeoverEpoch ids.Epoch
 	// unconfirmed lists, in order of delegation, the circuits that each successor has yet to acknowledge.
@@ -35,7 +37,7 @@ type delegation struct {
 
 // Audit returns an error if event contradicts the earlier ones. It calls
 // addLive whenever a controller's count of confirmed circuits changes.
-func (a *OwnershipAuditor) Audit(event ownership.Event, addLive func(ids.Controller, int32)) error {
+func (a *OwnershipAuditor) Audit(event ingress.Event, addLive func(ids.Controller, int32)) error {
 	if a.circuits == nil {
 		a.circuits, a.unconfirmed = map[uint64]auditedCircuit{}, map[ids.Controller][]delegation{}
 	}
@@ -44,45 +46,46 @@ func (a *OwnershipAuditor) Audit(event ownership.Event, addLive func(ids.Control
 	isOwner := live && circuit.owner == event.Controller && circuit.epoch == event.Epoch
 	var problem string
 	switch event.Kind {
-	case ownership.EventDialAccepted:
+	case ingress.EventDialAccepted:
 		if a.markRouted(sequence) {
-			problem = "accepted a second route from"
+			problem = "was opened a second time, for"
 			break
 		}
-		a.highestEpoch = max(a.highestEpoch, event.Epoch)
+		if !a.observeEpoch(event) {
+			problem = "was opened under an old epoch, or with no owner or a second one:"
+		}
 		a.circuits[sequence] = auditedCircuit{event.Epoch, event.Controller, event.Controller}
 		addLive(event.Controller, 1)
-	case ownership.EventTakeoverStarted:
-		if event.Epoch <= a.highestEpoch {
+	case ingress.EventTakeoverStarted:
+		if event.Epoch <= a.highestEpoch || !a.observeEpoch(event) {
 			problem = "reused an epoch for a takeover by"
 		}
-		a.highestEpoch, a.takeoverEpoch = max(a.highestEpoch, event.Epoch), event.Epoch
+		a.takeoverEpoch = event.Epoch
 		delete(a.unconfirmed, event.Previous)
-	case ownership.EventOwnerChanged:
-		if !live || event.Epoch <= circuit.epoch {
+	case ingress.EventOwnerChanged:
+		if !live || event.Epoch <= circuit.epoch || !a.observeEpoch(event) {
 			problem = "was delegated without a greater epoch to"
 			break
 		}
-		a.highestEpoch = max(a.highestEpoch, event.Epoch)
 		a.circuits[sequence] = auditedCircuit{event.Epoch, event.Controller, circuit.confirmedOwner}
 		if event.Epoch == a.takeoverEpoch {
 			a.unconfirmed[event.Controller] = append(a.unconfirmed[event.Controller], delegation{sequence, event.Epoch})
 		}
-	case ownership.EventTakeoverAcknowledged:
+	case ingress.EventTakeoverAcknowledged:
 		a.confirmCircuits(event.Controller, event.Count, addLive)
-	case ownership.EventCommandObeyed:
+	case ingress.EventCommandObeyed:
 		if !isOwner {
 			problem = "obeyed"
 		}
-	case ownership.EventCommandRejected:
+	case ingress.EventCommandRejected:
 		if isOwner {
 			problem = "rejected a command from"
 		}
-	case ownership.EventPathSwitched, ownership.EventClosed:
+	case ingress.EventPathSwitched, ingress.EventClosed:
 		if !isOwner {
 			problem = "changed, without a takeover, to"
 		}
-		if live && event.Kind == ownership.EventClosed {
+		if live && event.Kind == ingress.EventClosed {
 			delete(a.circuits, sequence)
 			addLive(circuit.confirmedOwner, -1)
 		}
@@ -92,6 +95,15 @@ func (a *OwnershipAuditor) Audit(event ownership.Event, addLive func(ids.Control
 	}
 	return fmt.Errorf("circuit %s with owner=%d epoch=%d %s controller %d at epoch %d",
 		event.Circuit, circuit.owner, circuit.epoch, problem, event.Controller, event.Epoch)
+}
+
+// observeEpoch reports whether event names the ingress's one current owner, or an owner with a greater epoch.
+func (a *OwnershipAuditor) observeEpoch(event ingress.Event) bool {
+	if event.Epoch > a.highestEpoch {
+		a.highestEpoch = event.Epoch
+		a.highestOwner = event.Controller
+	}
+	return event.Controller != 0 && event.Epoch == a.highestEpoch && event.Controller == a.highestOwner
 }
 
 // markRouted reports whether sequence was already marked.

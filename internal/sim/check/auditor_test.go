@@ -6,31 +6,31 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
-func newEvent(kind ownership.EventKind, sequence uint64, controller ids.Controller, epoch ids.Epoch) ownership.Event {
-	return ownership.Event{Kind: kind, Circuit: ids.Circuit{Sequence: sequence}, Controller: controller, Epoch: epoch}
+func newEvent(kind ingress.EventKind, sequence uint64, controller ids.Controller, epoch ids.Epoch) ingress.Event {
+	return ingress.Event{Kind: kind, Circuit: ids.Circuit{Sequence: sequence}, Controller: controller, Epoch: epoch}
 }
 
 // takeoverEvents move circuits 1 to 3 from controller 1 to controller 2. Circuit
 // 1 closes meanwhile, and only circuit 2 is acknowledged.
-var takeoverEvents = []ownership.Event{
-	newEvent(ownership.EventDialAccepted, 1, 1, 1),
-	newEvent(ownership.EventDialAccepted, 2, 1, 2),
-	newEvent(ownership.EventDialAccepted, 3, 1, 3),
-	{Kind: ownership.EventTakeoverStarted, Previous: 1, Controller: 2, Epoch: 4, Count: 3},
-	newEvent(ownership.EventOwnerChanged, 1, 2, 4),
-	newEvent(ownership.EventOwnerChanged, 2, 2, 4),
-	newEvent(ownership.EventOwnerChanged, 3, 2, 4),
-	newEvent(ownership.EventCommandRejected, 1, 1, 1),
-	newEvent(ownership.EventCommandObeyed, 1, 2, 4),
-	newEvent(ownership.EventClosed, 1, 2, 4),
-	{Kind: ownership.EventTakeoverAcknowledged, Controller: 2, Count: 1},
+var takeoverEvents = []ingress.Event{
+	newEvent(ingress.EventDialAccepted, 1, 1, 2),
+	newEvent(ingress.EventDialAccepted, 2, 1, 2),
+	newEvent(ingress.EventDialAccepted, 3, 1, 3),
+	{Kind: ingress.EventTakeoverStarted, Previous: 1, Controller: 2, Epoch: 4, Count: 3},
+	newEvent(ingress.EventOwnerChanged, 1, 2, 4),
+	newEvent(ingress.EventOwnerChanged, 2, 2, 4),
+	newEvent(ingress.EventOwnerChanged, 3, 2, 4),
+	newEvent(ingress.EventCommandRejected, 1, 1, 1),
+	newEvent(ingress.EventCommandObeyed, 1, 2, 4),
+	newEvent(ingress.EventClosed, 1, 2, 4),
+	{Kind: ingress.EventTakeoverAcknowledged, Controller: 2, Count: 1},
 }
 
-func monitorEvents(t *testing.T, stop bool, events ...ownership.Event) (live map[ids.Controller]int32, violationCount int) {
+func monitorEvents(t *testing.T, stop bool, events ...ingress.Event) (live map[ids.Controller]int32, violationCount int) {
 	directory := t.TempDir()
 	recorder, err := history.NewRecorder(directory, "worker", time.Now())
 	if err != nil {
@@ -69,16 +69,19 @@ func TestMonitorCountsAcknowledgedOwners(t *testing.T) {
 }
 
 func TestMonitorRecordsViolations(t *testing.T) {
-	for name, event := range map[string]ownership.Event{
-		"obeys the old owner":         newEvent(ownership.EventCommandObeyed, 2, 1, 2),
-		"obeys an old epoch":          newEvent(ownership.EventCommandObeyed, 2, 2, 3),
-		"obeys after close":           newEvent(ownership.EventCommandObeyed, 1, 2, 4),
-		"rejects the owner":           newEvent(ownership.EventCommandRejected, 2, 2, 4),
-		"accepts a hedged reply too":  newEvent(ownership.EventDialAccepted, 2, 3, 5),
-		"accepts a reply after close": newEvent(ownership.EventDialAccepted, 1, 3, 5),
-		"gives one epoch two owners":  newEvent(ownership.EventOwnerChanged, 2, 3, 4),
-		"changes owner unannounced":   newEvent(ownership.EventPathSwitched, 2, 3, 4),
-		"reuses an epoch":             {Kind: ownership.EventTakeoverStarted, Previous: 2, Controller: 3, Epoch: 4},
+	for name, event := range map[string]ingress.Event{
+		"obeys the old owner":        newEvent(ingress.EventCommandObeyed, 2, 1, 2),
+		"obeys an old epoch":         newEvent(ingress.EventCommandObeyed, 2, 2, 3),
+		"obeys after close":          newEvent(ingress.EventCommandObeyed, 1, 2, 4),
+		"rejects the owner":          newEvent(ingress.EventCommandRejected, 2, 2, 4),
+		"opens a circuit twice":      newEvent(ingress.EventDialAccepted, 2, 3, 5),
+		"reopens a closed circuit":   newEvent(ingress.EventDialAccepted, 1, 3, 5),
+		"gives one epoch two owners": newEvent(ingress.EventOwnerChanged, 2, 3, 4),
+		"changes owner unannounced":  newEvent(ingress.EventPathSwitched, 2, 3, 4),
+		"opens under an old epoch":   newEvent(ingress.EventDialAccepted, 4, 1, 3),
+		"opens for a second owner":   newEvent(ingress.EventDialAccepted, 4, 3, 4),
+		"opens with no owner":        newEvent(ingress.EventDialAccepted, 4, 0, 5),
+		"reuses an epoch":            {Kind: ingress.EventTakeoverStarted, Previous: 2, Controller: 3, Epoch: 4},
 	} {
 		if _, violationCount := monitorEvents(t, false, event); violationCount != 1 {
 			t.Errorf("%s: %d violations, expected 1", name, violationCount)

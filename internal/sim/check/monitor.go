@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
@@ -77,11 +77,11 @@ type RouterObserver struct {
 	stopped bool
 }
 
-// NewObserver returns an observer whose Observe method is an ownership.Observer.
+// NewObserver returns an observer whose Observe method is an ingress.Observer.
 func (m *OwnershipMonitor) NewObserver() *RouterObserver { return &RouterObserver{monitor: m} }
 
 // Observe audits and counts event.
-func (o *RouterObserver) Observe(event ownership.Event) {
+func (o *RouterObserver) Observe(event ingress.Event) {
 	m := o.monitor
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -94,17 +94,17 @@ func (o *RouterObserver) Observe(event ownership.Event) {
 		history.Append(m.recorder, history.OwnershipViolation{At: m.now, Description: err.Error()})
 	}
 	switch event.Kind {
-	case ownership.EventDialAccepted:
+	case ingress.EventDialAccepted:
 		m.getSummary(event.Controller).Accepted++
-	case ownership.EventTakeoverStarted:
+	case ingress.EventTakeoverStarted:
 		m.getSummary(event.Previous).Orphaned += uint32(event.Count)
-	case ownership.EventTakeoverAcknowledged:
+	case ingress.EventTakeoverAcknowledged:
 		m.getSummary(event.Controller).Adopted += uint32(event.Count)
-	case ownership.EventCommandObeyed:
+	case ingress.EventCommandObeyed:
 		m.getSummary(event.Controller).Obeyed++
-	case ownership.EventCommandRejected:
+	case ingress.EventCommandRejected:
 		m.getSummary(event.Controller).Rejected++
-	case ownership.EventPathSwitched:
+	case ingress.EventPathSwitched:
 		m.getSummary(event.Controller).Switched++
 	}
 }

@@ -115,6 +115,7 @@ func TestInvalidInputIsRefused(t *testing.T) {
 	worker := []string{"worker", smallFire, "--output", t.TempDir(), "--listen", "127.0.0.1", "--hosts", "127.0.0.1"}
 	for expected, arguments := range map[string][]string{
 		`"output" not set`:    {"run", smallFire},
+		"expected on or off":  {"run", smallFire, "--ticket-cache=no"},
 		"no such file":        {"plan", "testdata/absent.yaml"},
 		"scale=0":             {"plan", smallFire, "--scale", "0"},
 		"must be I/N":         append(slices.Clip(worker), "--shard", "1/1", "--start-at", start),

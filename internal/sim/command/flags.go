@@ -29,13 +29,35 @@ func addPlacementFlags(command *cobra.Command, spec *process.Spec) {
 	command.Flags().BoolVar(&spec.Layout.ByRegion, "by-region", false, "keep each shard within one region")
 }
 
-func addOutputFlags(command *cobra.Command, spec *process.Spec) {
+// addRunFlags adds the flags that run and worker share.
+func addRunFlags(command *cobra.Command, spec *process.Spec) {
 	flags := command.Flags()
 	flags.StringVar(&spec.OutputDirectory, "output", "", "write the history and the logs to `DIR` (required)")
 	flags.StringVar(&spec.DataDirectory, "data-dir", "", "keep the nodes' data under `DIR` during the run (default: the temporary directory)")
 	flags.BoolVar(&spec.Profile, "profile", false, "write a CPU and a heap profile of every process")
 	flags.BoolVar(&spec.Verbose, "verbose", false, "log at debug level, with no rate limit")
+	flags.Var((*ticketCacheValue)(&spec.IsTicketCacheOff), "ticket-cache", "with off, routers ask a controller for every circuit")
 	_ = command.MarkFlagRequired("output")
+}
+
+// ticketCacheValue is a pflag.Value that is true for "off".
+type ticketCacheValue bool
+
+func (v *ticketCacheValue) Set(text string) error {
+	if text != "on" && text != "off" {
+		return errors.New("expected on or off")
+	}
+	*v = text == "off"
+	return nil
+}
+
+func (v *ticketCacheValue) Type() string { return "on|off" }
+
+func (v *ticketCacheValue) String() string {
+	if *v {
+		return "off"
+	}
+	return "on"
 }
 
 func addLeakFlag(command *cobra.Command, spec *process.Spec, defaultTimeout time.Duration) {

@@ -42,7 +42,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	addPlanFlags(command, &spec)
-	addOutputFlags(command, &spec)
+	addRunFlags(command, &spec)
 	addLeakFlag(command, &spec, check.LeakLimit)
 	command.Flags().DurationVar(&setUpTimeout, "setup-timeout", 10*time.Minute, "give up if set-up takes longer than this")
 	return command

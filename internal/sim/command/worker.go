@@ -47,7 +47,7 @@ func newWorkerCommand() *cobra.Command {
 	}
 	addPlanFlags(command, &spec)
 	addPlacementFlags(command, &spec)
-	addOutputFlags(command, &spec)
+	addRunFlags(command, &spec)
 	addLeakFlag(command, &spec, 0)
 	flags := command.Flags()
 	flags.StringVar(&shardText, "shard", "", "run shard `I/N`, where I counts from 0 (required)")

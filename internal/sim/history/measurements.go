@@ -60,10 +60,9 @@ type FinalState struct {
 // Holder names a kind of node that keeps state for a circuit.
 type Holder string
 
-// The holders. A host counts only the streams that its application reads or writes.
+// The holders. Transit and egress routers keep nothing for a circuit. A host counts only the streams that its application reads or writes.
 const (
 	HeldByIngress    Holder = "ingress"
-	HeldByEgress     Holder = "egress"
 	HeldByController Holder = "controller"
 	HeldByHost       Holder = "host"
 )

@@ -337,7 +337,7 @@ type RouterRestart struct {
 type Ownership struct {
 	At         time.Duration `history:"coarse,delta"`
 	Controller ids.Controller
-	// Accepted counts dial replies that made the controller an owner.
+	// Accepted counts the circuits that opened with the controller as their owner.
 	Accepted uint32
 	// Orphaned counts takeovers that started away from the controller.
 	Orphaned uint32

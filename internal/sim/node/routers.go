@@ -110,7 +110,6 @@ func (r *Routers) AddTotals(totals *process.Sample) {
 	for _, machine := range r.machines {
 		stats := machine.readStats()
 		totals.HeldCircuits[history.HeldByIngress] += stats.IngressCircuits
-		totals.HeldCircuits[history.HeldByEgress] += stats.EgressCircuits
 	}
 	for _, load := range r.loads {
 		load.AddTotals(totals)
@@ -133,7 +132,7 @@ func (r *Routers) HandleEpisode(ctx context.Context, episode timeline.Episode) {
 	}
 }
 
-// Measure scores a transit router by the frames that it forwards, and any other by its circuits.
+// Measure scores a transit router by the frames that it forwards, and any other by its circuits and accesses.
 func (r *Routers) Measure(ctx context.Context) timeline.Scores {
 	before := make([]uint64, len(r.machines))
 	for index, machine := range r.machines {
@@ -143,7 +142,7 @@ func (r *Routers) Measure(ctx context.Context) timeline.Scores {
 	scores := timeline.Scores{}
 	for index, machine := range r.machines {
 		stats := machine.readStats()
-		scores[machine.node.ID] = uint64(stats.IngressCircuits + stats.EgressCircuits)
+		scores[machine.node.ID] = uint64(stats.IngressCircuits + stats.EgressAccesses)
 		if machine.node.Role == scenario.Transit {
 			scores[machine.node.ID] = stats.ForwardedFrames - min(stats.ForwardedFrames, before[index])
 		}
@@ -181,7 +180,8 @@ func (m *routerMachine) start(outage *timeline.Episode) (err error) {
 	m.network.OnDial = func() { m.owner.connectionAttemptCount.Add(1) }
 	m.running, err = router.Start(router.Options{
 		Credentials: m.credentials, ListenAddress: endpoint.Listen, AdvertiseAddress: endpoint.Dial, DataDirectory: directory,
-		Network: m.network, Clock: m.clock, Logger: child.Logger.With("router", m.node.Name), Observer: m.observer.Observe,
+		DisableTicketCache: child.Spec.IsTicketCacheOff,
+		Network:            m.network, Clock: m.clock, Logger: child.Logger.With("router", m.node.Name), Observer: m.observer.Observe,
 	})
 	if err != nil {
 		return fmt.Errorf("start router %s: %w", m.node.Name, err)
