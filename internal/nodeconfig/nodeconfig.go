@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -54,7 +55,12 @@ type Controller struct {
 // Router is a router's config file.
 type Router struct {
 	Node `yaml:",inline"`
+	// TicketCache is on or off. Empty means on.
+	TicketCache string `yaml:"ticket_cache,omitempty"`
 }
+
+// IsTicketCacheOff reports whether every open must ask a controller.
+func (r Router) IsTicketCacheOff() bool { return strings.EqualFold(r.TicketCache, "off") }
 
 // Level returns LogLevel, which a Load function has validated.
 func (n Node) Level() slog.Level {
@@ -85,6 +91,9 @@ func LoadRouter(path string) (Router, error) {
 		return Router{}, err
 	}
 	file.checkNode(&config.Node)
+	if config.TicketCache != "" && !strings.EqualFold(config.TicketCache, "on") && !config.IsTicketCacheOff() {
+		file.reportField("ticket_cache", "%q is not supported, expected on or off", config.TicketCache)
+	}
 	return config, file.firstError
 }
 

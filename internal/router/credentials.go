@@ -4,33 +4,27 @@ import (
 	"bytes"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/router/control"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const renewalCheckInterval = 10 * time.Second
 
 // credentialStore holds the router's current credentials and renews them.
+// The methods that change them require Router.mutex.
 type credentialStore struct {
 	saver        *pki.Saver
 	logger       *slog.Logger
 	credentials  atomic.Pointer[pki.Credentials]
 	serverConfig atomic.Pointer[tls.Config]
-	// checkAt is used only by the goroutine that calls RenewIfDue.
-	checkAt clock.Instant
-	// updateMutex orders changes.
-	updateMutex sync.Mutex
 }
 
 func newCredentialStore(credentials *pki.Credentials, path string, logger *slog.Logger) *credentialStore {
@@ -52,7 +46,7 @@ func (c *credentialStore) ServerTLS() *tls.Config {
 
 func (c *credentialStore) publish(credentials *pki.Credentials) {
 	c.credentials.Store(credentials)
-	c.serverConfig.Store(credentials.ServerTLS(wire.ProtocolEdge, wire.ProtocolLink))
+	c.serverConfig.Store(credentials.ServerTLS(protocol.Edge, protocol.Link))
 }
 
 // replace publishes credentials and saves them in the background.
@@ -63,8 +57,6 @@ func (c *credentialStore) replace(credentials *pki.Credentials) {
 
 // TrustRoots replaces the trusted roots with the committed ones.
 func (c *credentialStore) TrustRoots(roots [][]byte) {
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
 	if updated := *c.Credentials(); len(roots) > 0 && !slices.EqualFunc(updated.Roots, roots, bytes.Equal) {
 		updated.Roots = roots
 		c.replace(&updated)
@@ -73,22 +65,16 @@ func (c *credentialStore) TrustRoots(roots [][]byte) {
 
 // RenewIfDue asks for a new certificate when the current one nears its expiry
 // or predates a rotation of the CA.
-func (c *credentialStore) RenewIfDue(now clock.Instant, pool *control.Pool, config *wirev1.RouterConfig) {
-	if now < c.checkAt {
-		return
-	}
-	c.checkAt = now.Add(renewalCheckInterval/2 + rand.N(renewalCheckInterval))
-	clusterTime := pool.ClusterTime()
+func (c *credentialStore) RenewIfDue(now clock.Instant, pool *controllers.Pool) {
+	nowMs := pool.ClusterTimeMs()
 	_, notAfter, err := c.Credentials().ReadValidity()
-	if err != nil || clusterTime.IsZero() || !pki.IsRenewalDue(notAfter, clusterTime, config.GetRenewBeforeMs()) {
+	if err != nil || nowMs == 0 || !pki.IsRenewalDue(notAfter, time.UnixMilli(nowMs), pool.Config().GetRenewBeforeMs()) {
 		return
 	}
-	pool.Call(control.Call{
-		Need: control.NeedLogin,
-		NewRequest: func(ids.Controller) *wirev1.RouterMessage {
-			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}}
-		},
-		Finish: func(_ ids.Controller, reply *wirev1.ControllerMessage) {
+	pool.Call(now, controllers.Call{
+		Need:    controllers.NeedLogin,
+		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}},
+		Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
 			if err := c.applyRenewal(reply); err != nil {
 				c.logger.Warn("certificate is not renewed", "error", err)
 			}
@@ -96,12 +82,13 @@ func (c *credentialStore) RenewIfDue(now clock.Instant, pool *control.Pool, conf
 	})
 }
 
+// Close saves what is unsaved.
+func (c *credentialStore) Close() { c.saver.Close() }
+
 func (c *credentialStore) applyRenewal(reply *wirev1.ControllerMessage) error {
 	if err := apierror.FromProto(reply.GetError()); err != nil {
 		return err
 	}
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
 	renewed, err := c.Credentials().WithChain(reply.GetRenew().GetChain(), reply.GetRenew().GetRoots())
 	if err == nil {
 		c.replace(renewed)

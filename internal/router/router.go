@@ -1,11 +1,9 @@
-// Package router wires a router together: control connections, links, circuit
-// tables, device connections and hosted terminators.
+// Package router runs a router's state machine, node.Node, on sockets and timers.
 package router
 
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,18 +14,15 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/router/control"
-	"github.com/wirrin-logistics/holdfast/internal/router/driver"
-	"github.com/wirrin-logistics/holdfast/internal/router/edge"
-	"github.com/wirrin-logistics/holdfast/internal/router/hosting"
-	"github.com/wirrin-logistics/holdfast/internal/router/link"
-	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
-	"github.com/wirrin-logistics/holdfast/internal/router/route"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/router/node"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const tickInterval = 100 * time.Millisecond
+// timerSlack is how much later the next deadline must become before the runtime timer is moved.
+const timerSlack = 50 * time.Millisecond
 
 // Options configures a router. Credentials and ListenAddress are required.
 type Options struct {
@@ -39,36 +34,57 @@ type Options struct {
 	AdvertiseAddress string
 	// DataDirectory, if set, keeps the router's state across restarts.
 	DataDirectory string
-	Network       wire.Network
-	Clock         clock.Clock
-	Logger        *slog.Logger
-	Observer      ownership.Observer
+	// DisableTicketCache makes every open wait for a controller. It saves the cache's memory and
+	// prefetches, and costs a controller's round trip on each connect and every connect while no
+	// controller answers. Use it only to diagnose the cache. See journal/ticket-cache.md.
+	DisableTicketCache bool
+	Network            transport.Network
+	Clock              clock.Clock
+	Logger             *slog.Logger
+	Observer           ingress.Observer
 }
 
 // Stats is a router's current state.
 type Stats struct {
-	IngressCircuits  int
-	EgressCircuits   int
+	IngressCircuits int
+	// EgressAccesses counts the recent (identity, listener, ingress) triples. An egress holds no circuits.
+	EgressAccesses   int
+	Terminators      int
+	Tickets          int
 	LinksUp          int
 	ControllersReady int
 	Devices          int
 	ForwardedFrames  uint64
+	// TicketHits and TicketMisses count opens by whether they waited for a controller.
+	TicketHits, TicketMisses uint64
 }
 
 // Router is a running router.
 type Router struct {
 	address  string
 	listener net.Listener
-	stop     context.CancelFunc
-	workers  sync.WaitGroup
+	network  transport.Network
+	logger   *slog.Logger
+	// ctx ends when the router closes.
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 
 	credentials *credentialStore
-	state       *control.StateStore
-	pool        *control.Pool
-	links       *link.Manager
-	circuits    *driver.Driver
-	devices     *edge.Server
-	host        *hosting.Host
+	hosted      *hostedServices
+
+	// mutex guards node and the fields below. It follows the lock of the hosted
+	// services, and precedes those of the connections.
+	mutex sync.Mutex
+	node  *node.Node
+	// batch collects the connections that the current step writes to.
+	batch *transport.Batch
+	// timer runs the node's timers at armedDeadline.
+	timer         *time.Timer
+	armedDeadline clock.Instant
+	// controllerDialers holds the function that stops the connection loop of each address.
+	controllerDialers map[string]context.CancelFunc
+	linkDialers       map[ids.Router]*linkDialer
 }
 
 // Start listens and connects in the background. It needs no controller to be up.
@@ -77,64 +93,84 @@ func Start(options Options) (*Router, error) {
 	if credentials.Role != pki.RoleRouter {
 		return nil, fmt.Errorf("credentials of %q have role %q, expected %q", credentials.Name, credentials.Role, pki.RoleRouter)
 	}
-	network := cmp.Or[wire.Network](options.Network, wire.TCP{})
-	logger := cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID)
-	state, err := control.LoadStateStore(options.DataDirectory, credentials)
+	state, err := controllers.LoadStateStore(options.DataDirectory, credentials)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := network.Listen(options.ListenAddress)
-	if err != nil {
+	r := &Router{
+		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
+		timer: time.NewTimer(0), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
+	}
+	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	incarnation := ids.Incarnation(rand.Uint64() | 1)
-	r := &Router{address: cmp.Or(options.AdvertiseAddress, listener.Addr().String()), listener: listener, stop: stop, state: state}
-	r.credentials = newCredentialStore(credentials, options.CredentialsFile, logger)
-	r.pool = control.NewPool(ctx, control.Options{
-		Incarnation: incarnation, Address: r.address, Network: network, Clock: cmp.Or[clock.Clock](options.Clock, clock.System{}),
-		Credentials: r.credentials.Credentials, State: state, Handler: handler{r}, Logger: logger,
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.address = cmp.Or(options.AdvertiseAddress, r.listener.Addr().String())
+	r.credentials = newCredentialStore(credentials, options.CredentialsFile, r.logger)
+	machineClock := cmp.Or[clock.Clock](options.Clock, clock.System{})
+	r.hosted = newHostedServices(r, machineClock, options.Network)
+	r.node = node.New(clock.ReadProcessClock(), node.Options{
+		Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(),
+		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
+		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig,
 	})
-	r.links = link.NewManager(ctx, link.Options{
-		Self: ids.Router(credentials.ID), Incarnation: incarnation, Network: network,
-		Credentials: r.credentials.Credentials, Handler: handler{r}, Logger: logger,
+	r.runStep(nil, func(now clock.Instant) {
+		r.handleConfig(state.Config(), true)
+		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })
 	})
-	r.circuits = driver.New(ctx, driver.Options{
-		Credentials: credentials, Incarnation: incarnation, Links: r.links, Pool: r.pool, State: state, Observer: options.Observer,
-	})
-	r.devices = edge.NewServer(r.pool, r.circuits)
-	r.host = hosting.NewHost(ctx, r.circuits, network, logger)
-	r.pool.Start()
-	r.workers.Go(func() { state.SaveChanges(ctx, logger) })
-	r.workers.Go(func() { wire.ServeTLS(listener, r.credentials.ServerTLS(), r.serveConnection) })
-	r.workers.Go(func() { r.runTicks(ctx) })
+	r.workers.Go(func() { state.SaveChanges(r.ctx, r.logger) })
+	r.workers.Go(func() { transport.ServeTLS(r.listener, r.credentials.ServerTLS(), r.serveConnection) })
+	r.workers.Go(r.runTimers)
 	return r, nil
 }
 
-func (r *Router) serveConnection(conn *tls.Conn) {
-	if conn.ConnectionState().NegotiatedProtocol == wire.ProtocolLink {
-		r.links.Serve(conn)
-	} else {
-		r.devices.Serve(conn)
+// runStep runs one step of the node. The caller flushes batch, which may be nil, after the lock is released.
+func (r *Router) runStep(batch *transport.Batch, step func(now clock.Instant)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return
+	}
+	now := clock.ReadProcessClock()
+	r.batch = batch
+	step(now)
+	r.node.Advance(now)
+	r.batch = nil
+	if deadline := r.node.Timers.Deadline(); deadline < r.armedDeadline || r.armedDeadline <= now || deadline.Sub(r.armedDeadline) > timerSlack {
+		r.armedDeadline = deadline
+		r.timer.Reset(deadline.Sub(now))
 	}
 }
 
-func (r *Router) runTicks(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+// runAndFlush is runStep for a caller that has no batch.
+func (r *Router) runAndFlush(step func(now clock.Instant)) {
+	var batch transport.Batch
+	r.runStep(&batch, step)
+	batch.Flush()
+}
+
+func (r *Router) runTimers() {
+	var batch transport.Batch
 	for {
 		select {
-		case <-ctx.Done():
+		case <-r.ctx.Done():
+			r.timer.Stop()
 			return
-		case <-ticker.C:
+		case <-r.timer.C:
+			r.runStep(&batch, func(clock.Instant) {})
+			batch.Flush()
 		}
-		now := clock.ReadProcessClock()
-		r.links.Tick(now)
-		r.pool.Tick(now)
-		r.circuits.Tick()
-		r.devices.Tick(now)
-		r.credentials.RenewIfDue(now, r.pool, r.state.Config())
 	}
+}
+
+// handleConfig requires mutex.
+func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
+	if isCurrent {
+		r.credentials.TrustRoots(config.GetRoots())
+		r.updateControllerDialers()
+		r.hosted.configure(config)
+	}
+	r.updateLinkDialers(config, isCurrent)
 }
 
 // Address returns the advertised address.
@@ -142,58 +178,24 @@ func (r *Router) Address() string { return r.address }
 
 // Stats returns the current state.
 func (r *Router) Stats() Stats {
-	stats := Stats{
-		LinksUp: r.links.CountUp(), ForwardedFrames: r.links.ForwardedCount(),
-		ControllersReady: len(r.pool.ListControllers(clock.ReadProcessClock(), nil)), Devices: r.devices.Len(),
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	counts := r.node.Ingress.Stats()
+	return Stats{
+		IngressCircuits: counts.CircuitCount, Tickets: counts.TicketCount, TicketHits: counts.CacheHitCount, TicketMisses: counts.CacheMissCount,
+		EgressAccesses: r.node.Egress.AccessCount(), Terminators: r.node.Egress.TerminatorCount(),
+		LinksUp: len(r.node.Links.ListUp()), ForwardedFrames: r.node.Links.ForwardedCount(),
+		ControllersReady: r.node.Pool.CountResponsive(), Devices: r.node.Devices.Len(),
 	}
-	stats.IngressCircuits, stats.EgressCircuits = r.circuits.CountCircuits()
-	return stats
 }
 
-// Close disconnects everything. Streams between SDKs resume through other routers.
+// Close disconnects everything. Streams between SDKs continue through other routers.
 func (r *Router) Close() error {
-	defer r.credentials.saver.Close()
 	r.stop()
 	err := r.listener.Close()
-	r.devices.Close()
+	// A step that started before stop may still add a worker.
+	r.runStep(nil, nil)
 	r.workers.Wait()
+	r.credentials.Close()
 	return err
-}
-
-// handler passes the events of links and controllers to the other parts.
-type handler struct{ *Router }
-
-func (h handler) HandleFrame(path route.Path, body []byte) { h.circuits.HandleFrame(path, body) }
-
-func (h handler) HandleLinkDown(failed route.Link) { h.circuits.HandleLinkDown(failed) }
-
-func (h handler) HandleRevoke(controller ids.Controller, command *wirev1.Revoke) {
-	h.circuits.HandleRevoke(controller, command)
-}
-
-func (h handler) ReportLinks(report *wirev1.LinkReport) { h.pool.Broadcast(newLinkMessage(report)) }
-
-func (h handler) ReportPresence(controller ids.Controller) {
-	h.links.ReportAll(func(report *wirev1.LinkReport) { h.pool.Send(controller, newLinkMessage(report), nil) })
-	h.circuits.ReportPresence(controller)
-}
-
-func newLinkMessage(report *wirev1.LinkReport) *wirev1.RouterMessage {
-	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: report}}
-}
-
-func (h handler) HandleConfig(config *wirev1.RouterConfig, isCurrent bool) {
-	if !isCurrent {
-		h.links.RecordAddresses(config)
-		return
-	}
-	h.credentials.TrustRoots(config.Roots)
-	h.links.Configure(config)
-	h.host.Configure(config)
-	h.devices.SetDraining(config.Draining)
-}
-
-func (h handler) NewHeartbeat() *wirev1.Heartbeat {
-	ingressCount, egressCount := h.circuits.CountCircuits()
-	return &wirev1.Heartbeat{CircuitCount: uint32(ingressCount + egressCount), DeviceCount: uint32(h.devices.Len())}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/router/control"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -133,7 +133,7 @@ func TestBackupRestores(t *testing.T) {
 
 func TestRouterStateLoads(t *testing.T) {
 	config := must(nodeconfig.LoadRouter(copyFixture(t).resolvePath("edge/router.yaml")))
-	state := must(control.LoadStateStore(config.DataDirectory, must(pki.LoadCredentials(config.CredentialsFile))))
+	state := must(controllers.LoadStateStore(config.DataDirectory, must(pki.LoadCredentials(config.CredentialsFile))))
 	saved := state.Config()
 	if saved.GetName() != "edge" || len(saved.Hosted) != 1 || saved.Hosted[0].Target != "127.0.0.1:18403" || state.FindController(1).GetName() != "c1" {
 		t.Errorf("config = %v, expected router edge with one terminator and controller c1", saved)

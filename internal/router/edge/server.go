@@ -1,18 +1,23 @@
 // Package edge serves the devices that are connected to a router. It relays
-// their requests to the controllers, and holds no authority of its own.
+// their requests to the controllers, and holds no authority of its own. It is sans-I/O.
 package edge
 
 import (
-	"crypto/tls"
-	"sync"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/router/control"
-	"github.com/wirrin-logistics/holdfast/internal/router/driver"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/egress"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/token"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -20,134 +25,192 @@ const (
 	// maxConnectionCount is the limit for one key at one router. A key that its
 	// identity no longer has must not exhaust the limit of its successor.
 	maxConnectionCount = 256
-	sweepInterval      = time.Second
+	// One key may cause requestRate requests to controllers a second, in bursts of requestBurst.
+	requestRate  = 1000
+	requestBurst = 2 * egress.MaxBindCount
+	// maxPendingCount bounds one key's relayed requests that are unanswered.
+	maxPendingCount    = 1024
+	maxDeviceBatchSize = 4096
 )
 
-var limits = wire.Limits{MaxFrameSize: wire.MaxSegmentSize + 4096, MaxQueueSize: 16 << 20}
+// Options configures a Server.
+type Options struct {
+	Pool    *controllers.Pool
+	Ingress *ingress.Ingress
+	Egress  *egress.Egress
+}
 
-// Server owns the device connections. It is safe for concurrent use.
+// account is what the connections of one key share.
+type account struct {
+	// devices is in order of connection.
+	devices      []*Device
+	requests     *rate.Limiter
+	pendingCount int
+}
+
+// Server owns the device connections.
 type Server struct {
-	pool     *control.Pool
-	circuits *driver.Driver
+	*machine.Environment
+	pool    *controllers.Pool
+	ingress *ingress.Ingress
+	egress  *egress.Egress
 
-	// mutex precedes the lock of the pool.
-	mutex            sync.Mutex
-	sessions         map[*session]struct{}
-	connectionCounts map[uint64]int
-	draining, closed bool
-	sweepAt          clock.Instant
-	// hasBeacon says that every device has been sent a beacon.
-	hasBeacon bool
+	devices ordered.Map[*Device, *Device]
+	// accounts is keyed by token.KeyPrefix. An account outlives its last connection until its budget is full again.
+	accounts     map[uint64]*account
+	idleAccounts ordered.Map[uint64, uint64]
+	// unreported holds, for each key, the connection whose state the next heartbeat sends.
+	unreported ordered.Map[uint64, *Device]
+	// announced is what every device that must know it has been told.
+	announced *wirev1.Welcome
+	// sweptAt is when silent connections were last looked for.
+	sweptAt clock.Instant
 }
 
 // NewServer returns a Server with no connections.
-func NewServer(pool *control.Pool, circuits *driver.Driver) *Server {
-	return &Server{pool: pool, circuits: circuits, sessions: map[*session]struct{}{}, connectionCounts: map[uint64]int{}}
-}
-
-// Serve runs an accepted connection until it fails.
-func (s *Server) Serve(transport *tls.Conn) {
-	if current := s.addSession(transport); current != nil {
-		current.readFrames()
-		s.removeSession(current)
+func NewServer(now clock.Instant, environment *machine.Environment, options Options) *Server {
+	s := &Server{
+		Environment: environment, pool: options.Pool, ingress: options.Ingress, egress: options.Egress,
+		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}, sweptAt: now,
 	}
+	s.pool.RunAtHeartbeat(s.sweepDevices)
+	return s
 }
 
-func (s *Server) addSession(transport *tls.Conn) *session {
-	conn := wire.NewConn(transport, limits)
-	peer, err := pki.ReadPeer(transport.ConnectionState())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err != nil || peer.Role != pki.RoleIdentity || s.closed || s.connectionCounts[token.KeyPrefix(peer.PublicKey)] >= maxConnectionCount {
-		conn.Close()
-		return nil
+// Len returns the number of connections.
+func (s *Server) Len() int { return s.devices.Len() }
+
+// Add serves a connection whose other end has proved the key of identity.
+func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress string, conn protocol.Conn) (*Device, error) {
+	keyPrefix := token.KeyPrefix(identity.PublicKey)
+	shared := s.accounts[keyPrefix]
+	switch {
+	case s.pool.IsRemoved():
+		return nil, errors.New("the cluster has removed this router")
+	case shared == nil:
+		shared = &account{requests: rate.NewLimiter(requestRate, requestBurst)}
+		s.accounts[keyPrefix] = shared
+	case len(shared.devices) >= maxConnectionCount:
+		return nil, fmt.Errorf("identity_id=%d has too many connections: limit=%d", identity.IdentityId, maxConnectionCount)
 	}
-	added := &session{
-		server: s, conn: conn,
-		identity: &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()},
-	}
-	added.device.Endpoint = added
-	added.keepaliveMs.Store(maxKeepaliveMs)
-	s.sessions[added] = struct{}{}
-	s.connectionCounts[token.KeyPrefix(peer.PublicKey)]++
-	added.SendMessage(s.newWelcomeLocked())
-	return added
+	added := &Device{server: s, conn: conn, identity: identity, keyPrefix: keyPrefix, account: shared, sourceAddress: sourceAddress, keepalive: protocol.DeviceKeepalive}
+	added.client = s.ingress.Attach(conn, identity, sourceAddress, added.spendRequest)
+	shared.devices = append(shared.devices, added)
+	s.devices.Set(added, added)
+	s.idleAccounts.Delete(keyPrefix)
+	s.unreported.Set(keyPrefix, added)
+	added.reply(0, newWelcomeMessage(s.newWelcome()))
+	return added, nil
 }
 
-func (s *Server) removeSession(removed *session) {
-	removed.conn.Close()
-	s.circuits.DetachDevice(&removed.device)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.sessions, removed)
-	key := token.KeyPrefix(removed.identity.PublicKey)
-	if s.connectionCounts[key]--; s.connectionCounts[key] == 0 {
-		delete(s.connectionCounts, key)
-	}
-}
-
-func (s *Server) newWelcome() *wirev1.EdgeMessage {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.newWelcomeLocked()
-}
-
-func (s *Server) newWelcomeLocked() *wirev1.EdgeMessage {
-	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: &wirev1.Welcome{Beacon: s.pool.Beacon(), Draining: s.draining}}}
-}
-
-func (s *Server) sendWelcomesLocked() {
-	welcome := s.newWelcomeLocked()
-	for current := range s.sessions {
-		current.SendMessage(welcome)
-	}
-}
-
-// SetDraining tells the devices whether to move to another router.
-func (s *Server) SetDraining(draining bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.draining != draining {
-		s.draining = draining
-		s.sendWelcomesLocked()
-	}
-}
-
-// Tick closes silent connections, and hands the first beacon to the devices
-// that connected before it arrived.
-func (s *Server) Tick(now clock.Instant) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.hasBeacon && s.pool.Beacon() != nil {
-		s.hasBeacon = true
-		s.sendWelcomesLocked()
-	}
-	if now < s.sweepAt {
+// Remove closes a connection and what it holds. wasClosedByPeer says that the device closed or reset it. It is idempotent.
+func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool) {
+	if device.isRemoved {
 		return
 	}
-	// After a stall of this process, unread frames wait in the sockets.
-	stalled := now.Sub(s.sweepAt) > sweepInterval
-	s.sweepAt = now.Add(sweepInterval)
-	for current := range s.sessions {
-		if !stalled && now.Sub(current.conn.LastReceived()) > 3*time.Duration(current.keepaliveMs.Load())*time.Millisecond {
-			current.conn.Close()
+	device.isRemoved = true
+	device.conn.Close()
+	resumeTimeout := max(protocol.ResumeTimeout-now.Sub(device.conn.LastReceived()), protocol.HeartbeatInterval)
+	if wasClosedByPeer {
+		resumeTimeout = protocol.ExitedResumeTimeout
+	}
+	s.ingress.Detach(now, device.client, resumeTimeout)
+	if device.host != nil {
+		s.egress.Detach(now, device.host)
+	}
+	s.devices.Delete(device)
+	shared := device.account
+	shared.devices = slices.DeleteFunc(shared.devices, func(other *Device) bool { return other == device })
+	if count := len(shared.devices); count > 0 {
+		s.unreported.Set(device.keyPrefix, shared.devices[count-1])
+	} else {
+		s.unreported.Set(device.keyPrefix, device)
+		s.idleAccounts.Set(device.keyPrefix, device.keyPrefix)
+	}
+}
+
+// RemoveAll closes every connection.
+func (s *Server) RemoveAll(now clock.Instant) {
+	for _, device := range s.devices.CloneValues() {
+		s.Remove(now, device, false)
+	}
+}
+
+func (s *Server) newWelcome() *wirev1.Welcome {
+	summary := s.pool.Summarize()
+	return &wirev1.Welcome{
+		Beacon: summary.Beacon, Draining: s.pool.Config().GetDraining(), HasController: summary.IsAvailable,
+		ViewIndex: summary.ViewIndex, DirectoryDigest: summary.DirectoryDigest,
+	}
+}
+
+func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
+	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}
+}
+
+// Announce tells every device of the first beacon and of draining, and those that watch of a new view index.
+func (s *Server) Announce() {
+	welcome := s.newWelcome()
+	concernsAll := welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil
+	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
+		return
+	}
+	s.announced = welcome
+	message := newWelcomeMessage(welcome)
+	for _, device := range s.devices.Values() {
+		if concernsAll || device.isWatching {
+			device.reply(0, message)
 		}
 	}
 }
 
-// Len returns the number of connections.
-func (s *Server) Len() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.sessions)
+// sweepDevices closes silent connections, and reports the changes of presence.
+func (s *Server) sweepDevices(now clock.Instant) {
+	// After a pause of this process, unread frames wait in the sockets.
+	wasPaused := now.Sub(s.sweptAt) > 2*protocol.HeartbeatInterval
+	s.sweptAt = now
+	for _, device := range s.devices.CloneValues() {
+		if !wasPaused && now.Sub(device.conn.LastReceived()) > device.keepalive+protocol.KeepaliveGrace {
+			s.Remove(now, device, false)
+		} else if expiryMs := device.client.SessionExpiryMs(); expiryMs != device.reportedExpiryMs {
+			device.reportedExpiryMs = expiryMs
+			s.unreported.Set(device.keyPrefix, device)
+		}
+	}
+	for _, keyPrefix := range s.idleAccounts.Select(func(keyPrefix uint64) bool {
+		return s.accounts[keyPrefix].requests.TokensAt(toTime(now)) >= requestBurst
+	}) {
+		s.idleAccounts.Delete(keyPrefix)
+		delete(s.accounts, keyPrefix)
+	}
+	for batch := range slices.Chunk(s.unreported.Values(), maxDeviceBatchSize) {
+		s.pool.Broadcast(0, s.newDeviceReport(now, false, batch))
+	}
+	s.unreported = ordered.Map[uint64, *Device]{}
 }
 
-// Close disconnects every device and refuses new ones.
-func (s *Server) Close() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.closed = true
-	for current := range s.sessions {
-		current.conn.Close()
+// ReportDevices sends every connected device to a controller that has just connected.
+func (s *Server) ReportDevices(now clock.Instant, session *controllers.Session) {
+	devices := s.devices.Values()
+	size := min(len(devices), maxDeviceBatchSize)
+	session.Send(0, s.newDeviceReport(now, true, devices[:size]))
+	for batch := range slices.Chunk(devices[size:], maxDeviceBatchSize) {
+		session.Send(0, s.newDeviceReport(now, false, batch))
 	}
 }
+
+func (s *Server) newDeviceReport(now clock.Instant, isFull bool, devices []*Device) *wirev1.RouterMessage {
+	nowMs := s.pool.ClusterTimeMs()
+	report := &wirev1.DeviceReport{Full: isFull}
+	for _, device := range devices {
+		report.Devices = append(report.Devices, &wirev1.DeviceState{
+			IdentityId: device.identity.IdentityId, KeyPrefix: device.keyPrefix, Online: !device.isRemoved,
+			SourceAddress: device.sourceAddress, Version: device.version, SessionExpiryMs: device.client.SessionExpiryMs(),
+			LastSeenMs: max(0, nowMs-now.Sub(device.conn.LastReceived()).Milliseconds()),
+		})
+	}
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Devices{Devices: report}}
+}
+
+// toTime converts an Instant for rate.Limiter, which uses only differences.
+func toTime(now clock.Instant) time.Time { return time.Unix(0, int64(now)) }

@@ -2,159 +2,117 @@ package link
 
 import (
 	"encoding/binary"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/router/route"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	heartbeatInterval = 180 * time.Millisecond
-	// silenceTimeout marks a link down. Its connection stays open until
-	// closeTimeout, so that a short stall costs no handshake and loses no frame.
-	silenceTimeout = 620 * time.Millisecond
-	closeTimeout   = 4 * time.Second
-	// A link that recovers from silence was only slow. Its timeout doubles, up to
-	// maxSilenceTimeout, until it has been up for dampingTime. Otherwise congestion
-	// causes path switches, which cause more congestion.
-	maxSilenceTimeout = 3 * time.Second
-	dampingTime       = 20 * time.Second
-	// A busy link needs no heartbeat, except to measure its round trip.
-	sampleInterval = 5 * time.Second
-	sampleWindow   = 30 * time.Second
-	heartbeatSize  = 25
-	maxWatchers    = 1 << 16
+	// sampleInterval is the longest time in which a link in use measures no round trip.
+	sampleInterval = 30 * time.Second
+	// A heartbeat is the sender's incarnation, its clock in a probe or else 0, and the answered probe's clock or 0.
+	heartbeatSize = 24
 )
 
-var limits = wire.Limits{MaxFrameSize: wire.MaxSegmentSize + 4096, MaxQueueSize: 16 << 20}
+// Endpoints move their own traffic off a dead link, so these timers only bound
+// how soon its routes are replaced. Transit routers watch each other closely,
+// which finds a dead one at a cost that does not grow with the edge routers.
+var (
+	meshTimers = liveness.Config{IdleInterval: 500 * time.Millisecond, MinMargin: 300 * time.Millisecond, CloseTimeout: protocol.CloseTimeout}
+	edgeTimers = liveness.Config{IdleInterval: 3 * time.Second, MinMargin: meshTimers.MinMargin, CloseTimeout: protocol.CloseTimeout}
+)
 
-// link is one connection to a neighbor. It is up only while each end hears the
-// other, so both ends detect a one-way failure.
-type link struct {
-	peer ids.Router
-	conn *wire.Conn
-	up   atomic.Bool
-	// used says that a frame, other than a background one, was sent since the last tick.
-	used atomic.Bool
-
-	// These fields are guarded by Manager.mutex.
-	hearsPeer, peerHears bool
-	hasBeenUp            bool
-	// announcedHearsPeer is the value of hearsPeer in the last heartbeat.
-	announcedHearsPeer      bool
-	peerIncarnation         ids.Incarnation
-	usedAt, heartbeatSentAt clock.Instant
-	// dampedTimeout replaces silenceTimeout until dampedUntil.
-	dampedTimeout time.Duration
-	dampedUntil   clock.Instant
-	// echoOffset converts this clock to the send time of the peer's last
-	// heartbeat, plus the time since it arrived.
-	echoOffset time.Duration
-	// roundTrip is the reported value, and 0 before the first sample.
-	roundTrip, windowMinimum time.Duration
-	windowEnd                clock.Instant
-
-	// watcherMutex is a leaf in the lock order.
-	watcherMutex sync.Mutex
-	// watchers holds the path so far of each ingress that routed a circuit over
-	// this link. It grows with the topology and not with the circuits.
-	watchers map[route.Path]struct{}
+// Link is one connection to a neighbor. It is up from the first answered probe, while its detector says Alive.
+type Link struct {
+	table    *Table
+	peer     ids.Router
+	conn     protocol.Conn
+	detector liveness.Detector
+	timer    clock.Timer
+	// peerIncarnation is 0 until the first heartbeat.
+	peerIncarnation ids.Incarnation
+	// probedAt is when the last probe was sent.
+	probedAt clock.Instant
+	// isUp and roundTrip are the values that the controllers were told.
+	isUp      bool
+	roundTrip time.Duration
 }
 
-// A heartbeat is the sender's incarnation, its clock, the echo of the
-// receiver's clock (or 0), and whether it hears the receiver.
-func (l *link) sendHeartbeat(now clock.Instant, incarnation ids.Incarnation) {
-	var echo clock.Instant
-	if l.peerIncarnation != 0 {
-		echo = now.Add(l.echoOffset)
+func (l *Link) sendHeartbeat(probe, answer clock.Instant) {
+	payload := binary.BigEndian.AppendUint64(l.table.scratch[:0], uint64(l.table.Incarnation))
+	payload = binary.BigEndian.AppendUint64(payload, uint64(probe))
+	payload = binary.BigEndian.AppendUint64(payload, uint64(answer))
+	l.conn.Send(protocol.Flow{}, protocol.FrameHeartbeat, protocol.FlagUrgent, payload, nil)
+}
+
+func (l *Link) sendProbe(now clock.Instant) {
+	l.probedAt = now
+	l.sendHeartbeat(max(now, 1), 0)
+}
+
+func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
+	l.peerIncarnation = ids.Incarnation(binary.BigEndian.Uint64(payload))
+	if probe := clock.Instant(binary.BigEndian.Uint64(payload[8:])); probe != 0 {
+		l.sendHeartbeat(0, probe)
 	}
-	var payload [heartbeatSize]byte
-	binary.BigEndian.PutUint64(payload[0:], uint64(incarnation))
-	binary.BigEndian.PutUint64(payload[8:], uint64(now))
-	binary.BigEndian.PutUint64(payload[16:], uint64(echo))
-	if l.hearsPeer {
-		payload[24] = 1
-	}
-	if l.conn.Send(wire.FrameHeartbeat, payload[:]) == nil {
-		l.usedAt, l.heartbeatSentAt, l.announcedHearsPeer = now, now, l.hearsPeer
+	if answer := clock.Instant(binary.BigEndian.Uint64(payload[16:])); answer != 0 {
+		l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
 	}
 }
 
-// receiveHeartbeat reports whether the round trip changed enough to announce.
-func (l *link) receiveHeartbeat(now clock.Instant, payload []byte) bool {
-	l.peerIncarnation = ids.Incarnation(binary.BigEndian.Uint64(payload[0:]))
-	l.echoOffset = clock.Instant(binary.BigEndian.Uint64(payload[8:])).Sub(now)
-	l.hearsPeer, l.peerHears = true, payload[24] == 1
-	echo := clock.Instant(binary.BigEndian.Uint64(payload[16:]))
-	if echo == 0 {
-		return false
+// checkLiveness is the link's timer.
+func (l *Link) checkLiveness(now clock.Instant) {
+	l.detector.Receive(l.conn.LastReceived())
+	if l.detector.Check(now) {
+		l.sendProbe(now)
 	}
-	sample := min(max(now.Sub(echo), time.Microsecond), closeTimeout)
-	if l.windowMinimum == 0 || sample < l.windowMinimum {
-		l.windowMinimum = sample
+	if l.detector.State() == liveness.Dead {
+		l.table.Remove(now, l)
+		return
 	}
-	// The minimum over a window excludes queueing. A decrease is believed at once.
-	estimate, windowEnded := l.windowMinimum, now >= l.windowEnd
-	if windowEnded {
-		l.windowMinimum, l.windowEnd = sample, now.Add(sampleWindow)
-	}
-	threshold := max(3*time.Millisecond, l.roundTrip/4)
-	if l.roundTrip == 0 || estimate < l.roundTrip-threshold || windowEnded && estimate > l.roundTrip+threshold {
-		l.roundTrip = estimate
-		return true
-	}
-	return false
+	l.updateState(now)
 }
 
-func (l *link) timeoutAt(now clock.Instant) time.Duration {
-	if now < l.dampedUntil {
-		return l.dampedTimeout
+// updateState schedules the next check, and reports a change to the handler.
+func (l *Link) updateState(now clock.Instant) {
+	l.table.Timers.Schedule(&l.timer, l.detector.Deadline())
+	isUp := l.detector.State() == liveness.Alive && l.detector.Latency.HasSample()
+	roundTrip := l.detector.Latency.Minimum()
+	hasMoved := isUp && (roundTrip-l.roundTrip).Abs() > max(3*time.Millisecond, l.roundTrip/4)
+	if isUp != l.isUp || hasMoved {
+		l.roundTrip = roundTrip
+		l.announce(now, isUp)
 	}
-	return silenceTimeout
 }
 
-func (l *link) isHeartbeatDue(now clock.Instant) bool {
-	if l.used.Swap(false) {
-		l.usedAt = now
+func (l *Link) announce(now clock.Instant, isUp bool) {
+	if isUp != l.isUp {
+		l.table.Logger.Info("link state changed", "peer_id", l.peer, "up", isUp)
 	}
-	return now.Sub(l.usedAt) >= heartbeatInterval || now.Sub(l.heartbeatSentAt) >= sampleInterval || l.hearsPeer != l.announcedHearsPeer
+	l.isUp = isUp
+	l.table.handler.HandleLinkState(now, l.describe())
 }
 
-func (l *link) describe() *wirev1.LinkState {
+func (l *Link) describe() *wirev1.LinkState {
 	return &wirev1.LinkState{
-		PeerId: uint32(l.peer), Up: l.up.Load(),
-		RoundTripUs: uint32(l.roundTrip.Microseconds()), PeerIncarnation: uint64(l.peerIncarnation),
+		PeerId: uint32(l.peer), Up: l.isUp,
+		RoundTripUs: uint32(max(1, l.roundTrip.Microseconds())), PeerIncarnation: uint64(l.peerIncarnation),
 	}
 }
 
-func (l *link) send(flags Flags, parts ...[]byte) {
-	if flags&FlagBackground == 0 && !l.used.Load() {
-		l.used.Store(true)
+// send also uses a link that is not up, since it may only be slow.
+func (l *Link) send(now clock.Instant, flow protocol.Flow, flags protocol.Flags, header, body []byte) {
+	l.conn.Send(flow, protocol.FrameRouted, flags, header, body)
+	if flags&protocol.FlagUrgent != 0 {
+		// An endpoint is testing this route, so the link is probed unless something arrives soon.
+		l.detector.Expect(now.Add(meshTimers.MinMargin))
+		l.table.Timers.ScheduleBy(&l.timer, l.detector.Deadline())
 	}
-	// A full queue drops the frame, and the stream's endpoints retransmit.
-	_ = l.conn.SendWithin(flags.computeMaxDelay(), wire.FrameRouted, parts...)
-}
-
-func (l *link) addWatcher(prefix route.Path) {
-	l.watcherMutex.Lock()
-	defer l.watcherMutex.Unlock()
-	if l.watchers == nil {
-		l.watchers = map[route.Path]struct{}{}
+	if now.Sub(l.probedAt) >= sampleInterval {
+		l.sendProbe(now)
 	}
-	if len(l.watchers) < maxWatchers {
-		l.watchers[prefix] = struct{}{}
-	}
-}
-
-func (l *link) takeWatchers() map[route.Path]struct{} {
-	l.watcherMutex.Lock()
-	defer l.watcherMutex.Unlock()
-	watchers := l.watchers
-	l.watchers = nil
-	return watchers
 }

@@ -12,16 +12,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wirrin-logistics/holdfast/internal/router"
-	"github.com/wirrin-logistics/holdfast/internal/router/ownership"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 )
 
 var eventNames = [...]string{
-	ownership.EventDialAccepted:    "dial_accepted",
-	ownership.EventOwnerChanged:    "owner_changed",
-	ownership.EventCommandObeyed:   "command_obeyed",
-	ownership.EventCommandRejected: "command_rejected",
-	ownership.EventPathSwitched:    "path_switched",
-	ownership.EventClosed:          "closed",
+	ingress.EventDialAccepted:    "dial_accepted",
+	ingress.EventOwnerChanged:    "owner_changed",
+	ingress.EventCommandObeyed:   "command_obeyed",
+	ingress.EventCommandRejected: "command_rejected",
+	ingress.EventPathSwitched:    "path_switched",
+	ingress.EventClosed:          "closed",
 }
 
 // Registry is safe for concurrent use.
@@ -29,8 +29,8 @@ type Registry struct {
 	eventCounts [len(eventNames)]atomic.Uint64
 }
 
-// CountEvent is an ownership.Observer.
-func (r *Registry) CountEvent(event ownership.Event) {
+// CountEvent is an ingress.Observer.
+func (r *Registry) CountEvent(event ingress.Event) {
 	if int(event.Kind) < len(r.eventCounts) {
 		r.eventCounts[event.Kind].Add(1)
 	}
@@ -53,7 +53,12 @@ func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) 
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_router_"+name, help, nil, labels), valueType, value)
 	}
 	emit("ingress_circuits", "Circuits that start at this router.", prometheus.GaugeValue, float64(stats.IngressCircuits), nil)
-	emit("egress_circuits", "Circuits that end at this router.", prometheus.GaugeValue, float64(stats.EgressCircuits), nil)
+	emit("egress_accesses", "Identities that recently reached a listener through this router, by listener and ingress.", prometheus.GaugeValue, float64(stats.EgressAccesses), nil)
+	emit("terminators", "Listeners that are bound at this router.", prometheus.GaugeValue, float64(stats.Terminators), nil)
+	emit("tickets", "Services with a cached ticket.", prometheus.GaugeValue, float64(stats.Tickets), nil)
+	const opensHelp = "Opens, by whether the cache answered them or they waited for a controller."
+	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.TicketHits), prometheus.Labels{"cache": "hit"})
+	emit("opens_total", opensHelp, prometheus.CounterValue, float64(stats.TicketMisses), prometheus.Labels{"cache": "miss"})
 	emit("links_up", "Links to other routers that are up.", prometheus.GaugeValue, float64(stats.LinksUp), nil)
 	emit("controllers_ready", "Connected controllers that are ready.", prometheus.GaugeValue, float64(stats.ControllersReady), nil)
 	emit("devices", "Connected devices.", prometheus.GaugeValue, float64(stats.Devices), nil)

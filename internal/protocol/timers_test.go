@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTimerInequalities(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	backgroundRoundTrip := 2 * (MaxPathLength + 1) * MaxBackgroundDelay
+	for _, inequality := range []struct {
+		reason          string
+		lesser, greater time.Duration
+	}{
+		{"an open reaches its owner within 500 ms", ReportInterval, 500 * time.Millisecond},
+		{"a revocation stops new connects within 2 s", StatusInterval + 2*roundTrip, 2 * time.Second},
+		{"heartbeats keep a control connection open", 3 * HeartbeatInterval, CloseTimeout},
+		{"a circuit survives one lost audit", 2*AuditInterval + backgroundRoundTrip, AuditTimeout},
+		{"a closed circuit is gone everywhere within 60 s", AuditTimeout + CloseTimeout, time.Minute},
+		{"a vanished client is reported within 30 s", ResumeTimeout + 2*HeartbeatInterval, 30 * time.Second},
+		{"an idle device notices a silent ingress before its hosts give up", DeviceKeepalive + KeepaliveGrace, ResumeTimeout},
+		{"an exited client is reported sooner than a silent one", ExitedResumeTimeout, ResumeTimeout},
+		{"a host confirms its keys several times before they expire", 4 * KeySetRefreshInterval, KeySetLifetime},
+	} {
+		if inequality.lesser >= inequality.greater {
+			t.Errorf("%s: %s is not less than %s", inequality.reason, inequality.lesser, inequality.greater)
+		}
+	}
+	if MaxSegmentSize+MaxHeaderSize > MaxDataFrameSize {
+		t.Errorf("a segment and its header exceed MaxDataFrameSize=%d", MaxDataFrameSize)
+	}
+}

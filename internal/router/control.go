@@ -1,0 +1,96 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// updateControllerDialers runs a connection loop for each address in the configuration or the credentials. It requires mutex.
+func (r *Router) updateControllerDialers() {
+	addresses := slices.Clone(r.credentials.Credentials().Controllers)
+	for _, member := range r.node.Pool.Config().GetControllers() {
+		addresses = append(addresses, member.Address)
+	}
+	for _, address := range addresses {
+		if r.controllerDialers[address] == nil {
+			ctx, stop := context.WithCancel(r.ctx)
+			r.controllerDialers[address] = stop
+			go r.maintainControl(ctx, address)
+		}
+	}
+	for address, stop := range r.controllerDialers {
+		if !slices.Contains(addresses, address) {
+			stop()
+			delete(r.controllerDialers, address)
+		}
+	}
+}
+
+func (r *Router) maintainControl(ctx context.Context, address string) {
+	// A restarted member waits only 2 s for routers to witness its disk.
+	backoff := liveness.Backoff{Min: 200 * time.Millisecond, Max: time.Second}
+	var loggedCode apierror.Code
+	for ; ctx.Err() == nil; backoff.Wait(ctx) {
+		var isComplete bool
+		r.runStep(nil, func(clock.Instant) { isComplete = r.node.Pool.IsComplete() })
+		if isComplete {
+			continue
+		}
+		hasAnswered, err := r.serveControl(ctx, address)
+		if hasAnswered {
+			backoff.Reset()
+		}
+		code := apierror.CodeOf(err)
+		if ctx.Err() == nil && (hasAnswered || code != loggedCode) {
+			loggedCode = code
+			r.logger.Warn("no connection to controller", "address", address, "error", err)
+		}
+		if code == apierror.Conflict {
+			// Another process runs with this router's key.
+			(&liveness.Backoff{Min: protocol.CloseTimeout, Max: protocol.CloseTimeout}).Wait(ctx)
+		}
+	}
+}
+
+// serveControl returns when the connection ends, and whether the controller answered Hello.
+func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered bool, err error) {
+	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Credentials().ClientTLS(protocol.Control, pki.RoleController))
+	if err != nil {
+		return false, err
+	}
+	conn, closeConnection := r.openConnection(ctx, secured, controlLimits)
+	defer closeConnection()
+	peer, err := readPeer(secured, pki.RoleController)
+	if err != nil {
+		return false, err
+	}
+	var session *controllers.Session
+	r.runStep(conn.ReaderBatch(), func(now clock.Instant) {
+		session, err = r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
+	})
+	if session == nil {
+		return false, err
+	}
+	for err == nil {
+		message := new(wirev1.ControllerMessage)
+		if err = conn.ReadMessage(message); err == nil {
+			r.runStep(conn.ReaderBatch(), func(now clock.Instant) { err = r.node.Pool.Receive(now, session, message) })
+		}
+	}
+	r.runStep(conn.ReaderBatch(), func(now clock.Instant) {
+		hasAnswered = session.HasAnswered()
+		r.node.Pool.Remove(now, session)
+	})
+	return hasAnswered, err
+}

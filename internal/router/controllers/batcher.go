@@ -1,0 +1,119 @@
+package controllers
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxPendingBatches is a Batcher's window of unanswered requests, and its only pacing.
+const maxPendingBatches = 2
+
+// BatchOptions says how to ask the controllers about one kind of cached answer.
+type BatchOptions[Item comparable] struct {
+	Need    Need
+	MaxSize int
+	// IsLive reports whether item still needs an answer.
+	IsLive func(item Item) bool
+	// NewRequest builds the request for items.
+	NewRequest func(items []Item) *wirev1.RouterMessage
+	// HandleReply applies a reply, which may be an error, and returns the index at
+	// which it was decided. After 0 the items are asked for again, with backoff.
+	HandleReply func(now clock.Instant, items []Item, reply *wirev1.ControllerMessage) (index uint64)
+}
+
+// Batcher keeps one kind of cached answer current. An answer from a controller
+// that is behind a known revocation is used, and is asked for again as soon as
+// a better informed controller is responsive.
+type Batcher[Item comparable] struct {
+	BatchOptions[Item]
+	pool *Pool
+	// queued waits for timer or for room in the window, and deferred for a better informed controller.
+	queued, deferred ordered.Map[Item, Item]
+	timer            clock.Timer
+	pendingCount     int
+	backoff          liveness.Backoff
+	// retryAt is the end of the backoff after a failure.
+	retryAt clock.Instant
+}
+
+// NewBatcher returns an empty Batcher.
+func NewBatcher[Item comparable](pool *Pool, options BatchOptions[Item]) *Batcher[Item] {
+	b := &Batcher[Item]{BatchOptions: options, pool: pool, backoff: liveness.Backoff{Min: 100 * time.Millisecond, Max: time.Second}}
+	b.timer.Fire = b.sendBatches
+	pool.RunAtHeartbeat(b.queueDeferred)
+	return b
+}
+
+// Add asks for item at deadline, or earlier with another item.
+func (b *Batcher[Item]) Add(item Item, deadline clock.Instant) {
+	b.queued.Set(item, item)
+	b.pool.Timers.ScheduleBy(&b.timer, max(deadline, b.retryAt))
+}
+
+// Defer asks for item at the next heartbeat at which a controller knows of every revocation heard so far.
+func (b *Batcher[Item]) Defer(item Item) { b.deferred.Set(item, item) }
+
+// Remove forgets item.
+func (b *Batcher[Item]) Remove(item Item) {
+	b.queued.Delete(item)
+	b.deferred.Delete(item)
+}
+
+func (b *Batcher[Item]) queueDeferred(now clock.Instant) {
+	if b.deferred.Len() == 0 || !b.pool.HasIndex(b.pool.revocationIndex) {
+		return
+	}
+	for _, item := range b.deferred.Values() {
+		b.Add(item, now)
+	}
+	b.deferred = ordered.Map[Item, Item]{}
+}
+
+// sendBatches takes the newest items first, since a device is most likely to wait for those.
+func (b *Batcher[Item]) sendBatches(now clock.Instant) {
+	for b.queued.Len() > 0 && b.pendingCount < maxPendingBatches {
+		var items []Item
+		for b.queued.Len() > 0 && len(items) < b.MaxSize {
+			item := b.queued.Values()[b.queued.Len()-1]
+			b.queued.Delete(item)
+			if b.IsLive(item) {
+				items = append(items, item)
+			}
+		}
+		if len(items) == 0 {
+			return
+		}
+		b.pendingCount++
+		b.pool.Call(now, Call{
+			Need: b.Need, MinIndex: b.pool.revocationIndex, Request: b.NewRequest(items),
+			Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) { b.finishBatch(now, items, reply) },
+		})
+	}
+}
+
+func (b *Batcher[Item]) finishBatch(now clock.Instant, items []Item, reply *wirev1.ControllerMessage) {
+	wasBlocked := b.pendingCount == maxPendingBatches
+	b.pendingCount--
+	index := b.HandleReply(now, items, reply)
+	if index == 0 {
+		b.retryAt = now.Add(b.backoff.Next(b.pool.Random))
+	} else {
+		b.backoff.Reset()
+	}
+	for _, item := range items {
+		switch {
+		case !b.IsLive(item):
+		case index == 0:
+			b.Add(item, now)
+		case b.pool.IsOutdatedAnswer(index):
+			b.Defer(item)
+		}
+	}
+	if wasBlocked && b.queued.Len() > 0 {
+		b.pool.Timers.ScheduleBy(&b.timer, max(now, b.retryAt))
+	}
+}

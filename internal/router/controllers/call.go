@@ -1,0 +1,265 @@
+package controllers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// connectWait is how long after its start, or after its last controller went
+	// silent, a router holds calls for a controller to answer.
+	connectWait = 2 * time.Second
+	// requestTimeout is long, because a request on a live connection is late and
+	// not lost, and repeating it would lengthen the queue.
+	requestTimeout = 30 * time.Second
+	minHedgeMargin = 20 * time.Millisecond
+	// Each call adds retryRatio to the pool's retryBudget.
+	retryRatio     = 0.1
+	maxRetryBudget = 10
+	maxCallCount   = 1 << 15
+)
+
+// Need is what a call requires of a controller's lease.
+type Need uint8
+
+// A controller that reports that it cannot meet the need is asked last.
+const (
+	NeedNothing Need = iota
+	NeedDial
+	NeedLogin
+)
+
+// Call is a request that any controller can answer.
+type Call struct {
+	Need Need
+	// MinIndex prefers the controllers that have reached it.
+	MinIndex uint64
+	// Identity is the device that waits for the answer. If it is 0, the request
+	// travels in the data class, and its latency is not measured.
+	Identity ids.Identity
+	Request  *wirev1.RouterMessage
+	// Finish is called once, with the reply or an error message, and never from within Pool.Call.
+	Finish ReplyHandler
+}
+
+type attempt struct {
+	target *Session
+	// checkedAt is when the request was sent or last found overdue.
+	checkedAt clock.Instant
+	isPending bool
+}
+
+type call struct {
+	Call
+	pool      *Pool
+	startedAt clock.Instant
+	attempts  []attempt
+	timer     clock.Timer
+	// failure is the most informative error so far, or nil.
+	failure    *apiv1.Error
+	isFinished bool
+}
+
+// Call asks the preferred controller. It asks another, in another region if
+// possible, when the reply is late or another may know better. So a silent
+// controller costs one hedge delay, and a denial by one that is behind is not final.
+func (p *Pool) Call(now clock.Instant, request Call) {
+	started := &call{Call: request, pool: p, startedAt: now}
+	started.timer.Fire = started.handleTimer
+	p.callCount++
+	p.retryBudget = min(p.retryBudget+retryRatio, maxRetryBudget)
+	if p.callCount > maxCallCount {
+		started.failure = apierror.ToProto(&apierror.Error{
+			Code: apierror.Overloaded, Message: "the router has too many pending requests", RetryAfter: time.Second,
+		})
+		started.timer.Fire = started.fail
+		p.Timers.Schedule(&started.timer, now)
+	} else if target := started.selectTarget(); target != nil {
+		started.askController(now, target)
+	} else {
+		p.Timers.Schedule(&started.timer, now)
+	}
+}
+
+// advance asks the next controller, waits or fails.
+func (c *call) advance(now clock.Instant, mayAsk bool) {
+	target := c.selectTarget()
+	connectDeadline := c.pool.availableAt.Add(connectWait)
+	switch {
+	case now.Sub(c.startedAt) >= requestTimeout:
+		c.fail(now)
+	case target != nil && mayAsk:
+		c.askController(now, target)
+	case slices.ContainsFunc(c.attempts, c.shouldAwaitReply):
+		c.pool.Timers.Schedule(&c.timer, now.Add(max(minHedgeMargin, now.Sub(c.startedAt)/2)))
+	case len(c.attempts) == 0 && now < connectDeadline:
+		c.pool.waitingCalls = append(c.pool.waitingCalls, c)
+		c.pool.Timers.Schedule(&c.timer, connectDeadline)
+	default:
+		c.fail(now)
+	}
+}
+
+func (p *Pool) resumeWaitingCalls(now clock.Instant) {
+	for _, waiting := range p.waitingCalls {
+		if !waiting.isFinished && len(waiting.attempts) == 0 {
+			p.Timers.Schedule(&waiting.timer, now)
+		}
+	}
+	p.waitingCalls = nil
+}
+
+// shouldAwaitReply reports whether the attempt may still improve the call's result.
+// A call that has an error waits for a silent controller only if that error is a missing lease.
+func (c *call) shouldAwaitReply(sent attempt) bool {
+	needsLease := apierror.Code(c.failure.GetCode()) == apierror.LeaseExpired && c.isCapable(sent.target)
+	mayBeAlive := c.failure == nil || needsLease || !sent.target.isOverdue()
+	return sent.isPending && sent.target.IsResponsive() && mayBeAlive && c.mayKnowBetter(sent.target)
+}
+
+func (c *call) askController(now clock.Instant, target *Session) {
+	index := len(c.attempts)
+	c.attempts = append(c.attempts, attempt{target: target, checkedAt: now, isPending: true})
+	var flags protocol.Flags
+	if c.Identity != 0 {
+		flags = protocol.FlagUrgent
+	}
+	target.sendRequest(protocol.Flow{Identity: c.Identity}, flags, c.Request, pendingRequest{
+		sentAt: now, isTimed: c.Identity != 0,
+		handle: func(now clock.Instant, reply *wirev1.ControllerMessage) { c.handleReply(now, index, reply) },
+	})
+	margin := minHedgeMargin
+	if c.Identity == 0 {
+		margin = protocol.ReportInterval
+	}
+	c.pool.Timers.Schedule(&c.timer, now.Add(target.detector.Latency.Timeout(margin)))
+}
+
+// mayKnowBetter reports whether candidate's answer can replace the call's error.
+func (c *call) mayKnowBetter(candidate *Session) bool {
+	return !isDenial(c.failure) || candidate.status.IsLeader || candidate.status.Index > c.failure.Index
+}
+
+func (c *call) selectTarget() *Session {
+	var best *Session
+	for _, candidate := range c.pool.sessions {
+		wasAsked := slices.ContainsFunc(c.attempts, func(sent attempt) bool { return sent.target == candidate })
+		if wasAsked || !candidate.IsResponsive() || !c.mayKnowBetter(candidate) {
+			continue
+		}
+		if best == nil || cmp.Or(
+			preferTrue(c.isCapable(candidate), c.isCapable(best)),
+			preferTrue(!candidate.isOverdue(), !best.isOverdue()),
+			compareKnowledge(candidate, best),
+			preferTrue(!c.isRegionSilent(candidate), !c.isRegionSilent(best)),
+			compareDistance(candidate, best),
+		) < 0 {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (c *call) isCapable(candidate *Session) bool {
+	status := candidate.status
+	hasLease := c.Need == NeedNothing || c.Need == NeedDial && status.CanDial || status.CanLogin
+	// A current controller's reported index may be one status old.
+	return hasLease && (status.Index >= c.MinIndex || candidate.isYoungerThan(currentAge))
+}
+
+// isRegionSilent reports whether a controller of candidate's region has left a
+// call unanswered in silence, and candidate has not been heard since.
+func (c *call) isRegionSilent(candidate *Session) bool {
+	return slices.ContainsFunc(c.pool.sessions, func(other *Session) bool {
+		return other.isOverdue() && other.status.GetRegion() == candidate.status.Region && candidate.conn.LastReceived() < other.overdueAt
+	})
+}
+
+func (c *call) handleTimer(now clock.Instant) {
+	mayAsk := true
+	if count := len(c.attempts); count > 0 && c.attempts[count-1].isPending {
+		late := &c.attempts[count-1]
+		if target := late.target; target.conn.LastReceived() < late.checkedAt {
+			target.overdueAt = now
+			target.detector.Expect(now)
+			c.pool.Timers.ScheduleBy(&target.timer, target.detector.Deadline())
+		} else {
+			// The controller is slow and not silent, so a hedge adds load.
+			mayAsk = c.pool.spendRetry()
+		}
+		late.checkedAt = now
+	}
+	c.advance(now, mayAsk)
+}
+
+func (p *Pool) spendRetry() bool {
+	if p.retryBudget < 1 {
+		return false
+	}
+	p.retryBudget--
+	return true
+}
+
+func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.ControllerMessage) {
+	answered := &c.attempts[index]
+	answered.isPending = false
+	failure := reply.GetError()
+	code := apierror.Code(failure.GetCode())
+	switch {
+	case c.isFinished:
+		return
+	case reply == nil || !c.mayKnowBetter(answered.target):
+	case failure == nil || code == apierror.InvalidArgument || isDenial(failure) && answered.target.status.IsLeader:
+		c.finish(now, reply)
+		return
+	case rankFailure(failure) >= rankFailure(c.failure):
+		c.failure = failure
+	}
+	// Another controller seldom improves on these answers, and asking all would multiply a failure's load.
+	isLikelyFinal := code == apierror.Overloaded || code == apierror.NoTerminator || code == apierror.NoPath
+	c.advance(now, !isLikelyFinal || c.pool.spendRetry())
+}
+
+// isDenial reports whether failure follows from the configuration at its index.
+func isDenial(failure *apiv1.Error) bool {
+	code := apierror.Code(failure.GetCode())
+	return code == apierror.PermissionDenied || code == apierror.Unauthenticated || code == apierror.NotFound
+}
+
+// rankFailure prefers the error of a controller that could evaluate the request.
+// Among equals the later wins, since only a better informed controller is asked after a denial.
+func rankFailure(failure *apiv1.Error) int {
+	switch apierror.Code(failure.GetCode()) {
+	case 0, apierror.NotReady:
+		return 0
+	case apierror.LeaseExpired:
+		return 1
+	case apierror.StaleReplica, apierror.UnknownKey, apierror.Overloaded:
+		return 2
+	default:
+		return 3
+	}
+}
+
+func (c *call) fail(now clock.Instant) {
+	failure := c.failure
+	if failure == nil {
+		failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router: asked_count=%d", len(c.attempts)))
+	}
+	c.finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: failure}})
+}
+
+func (c *call) finish(now clock.Instant, reply *wirev1.ControllerMessage) {
+	c.isFinished = true
+	c.pool.callCount--
+	c.pool.Timers.Cancel(&c.timer)
+	c.Finish(now, reply)
+}

@@ -1,0 +1,299 @@
+// Package controllers is a router's view of its controllers: which of them
+// answer, what they know, and which to ask. Apart from StateStore it is sans-I/O.
+package controllers
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	"github.com/wirrin-logistics/holdfast/internal/version"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxIndexLag is how long an owner may stay behind another controller. It bounds
+// how long a revocation that any reachable controller knows is unenforced.
+const maxIndexLag = 2 * time.Second
+
+// Handler is the rest of the router.
+type Handler interface {
+	// ReportPresence sends the full reports to a controller that has just connected.
+	ReportPresence(now clock.Instant, session *Session)
+	// HandleConfig receives each configuration, and whether it is now the current one.
+	HandleConfig(now clock.Instant, config *wirev1.RouterConfig, isCurrent bool)
+	// HandleChanges receives each change to the configuration once, and each controller's news of presence.
+	HandleChanges(now clock.Instant, changes *wirev1.Changes)
+	// HandleAvailability is called when a controller starts or stops being responsive, and at each heartbeat.
+	HandleAvailability(now clock.Instant)
+	HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke)
+	// HandleBlock is called when IsBlocked becomes true for identity.
+	HandleBlock(now clock.Instant, identity ids.Identity)
+	// HandleRemoval is called when IsRemoved becomes true.
+	HandleRemoval(now clock.Instant)
+	NewHeartbeat() *wirev1.Heartbeat
+}
+
+// Options configures a Pool.
+type Options struct {
+	// Address is where links and devices reach the router.
+	Address string
+	// Clock counts suspend, and is used only for cluster time and lease ages.
+	Clock   clock.Clock
+	State   *StateStore
+	Handler Handler
+}
+
+// Pool holds the control connections.
+type Pool struct {
+	*machine.Environment
+	*StateStore
+	handler Handler
+	address string
+	clock   clock.Clock
+	witness Witness
+
+	sessions      []*Session
+	lastRequestID uint64
+	// retryBudget is the number of calls that may ask a second controller although the first is alive.
+	retryBudget float64
+	callCount   int
+	// waitingCalls have found no controller to ask.
+	waitingCalls []*call
+	// heartbeatHooks run at each heartbeat.
+	heartbeatHooks []func(now clock.Instant)
+
+	// hasCurrent says that a responsive controller has renewed its lease within currentAge.
+	hasCurrent bool
+	// settledIndex is the greatest index of a responsive controller at the last heartbeat.
+	settledIndex uint64
+	// changesIndex is the index up to which every change has been heard, and
+	// revocationIndex the last index that is known to have taken a permission away.
+	changesIndex, revocationIndex uint64
+	// availableAt is the last time at which a controller was responsive, or the router's start.
+	availableAt clock.Instant
+	// canLoginSince is when a controller that may issue sessions became responsive, or clock.Never.
+	canLoginSince clock.Instant
+	beacon        *wirev1.Beacon
+	blocks        ordered.Map[string, *block]
+	// blockCounts holds the number of enforced blocks of each identity.
+	blockCounts map[ids.Identity]int
+	// removalIndex is the index at which a controller refused this router's key, or 0.
+	removalIndex uint64
+}
+
+// NewPool returns a Pool with no connections.
+func NewPool(now clock.Instant, environment *machine.Environment, options Options) *Pool {
+	p := &Pool{
+		Environment: environment, StateStore: options.State, handler: options.Handler, address: options.Address, clock: options.Clock,
+		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{},
+	}
+	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
+	return p
+}
+
+// Add starts a session over conn, whose other end has a certificate from issuerKey.
+func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn protocol.Conn) (*Session, error) {
+	if config := p.Config(); config != nil && !bytes.Equal(p.FindController(id).GetIssuerKey(), issuerKey) {
+		return nil, fmt.Errorf("controller_id=%d is not a member at log index %d", id, config.Index)
+	}
+	if slices.ContainsFunc(p.sessions, func(other *Session) bool { return other.id == id }) {
+		return nil, errors.New("the controller is connected at another address")
+	}
+	added := &Session{
+		pool: p, id: id, conn: conn, detector: liveness.NewDetector(&controlTimers, now), preference: p.Random.Uint64(), sampledAt: now,
+	}
+	added.timer.Fire = added.checkLiveness
+	p.Timers.Schedule(&added.timer, added.detector.Deadline())
+	p.sessions = append(p.sessions, added)
+	added.Send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
+		Incarnation: uint64(p.Incarnation), Address: p.address, Version: version.Number,
+		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex,
+	}}})
+	p.handler.ReportPresence(now, added)
+	return added, nil
+}
+
+// Remove closes session and fails its requests. It is idempotent.
+func (p *Pool) Remove(now clock.Instant, session *Session) {
+	if session.isClosed {
+		return
+	}
+	session.isClosed = true
+	session.conn.Close()
+	p.Timers.Cancel(&session.timer)
+	p.sessions = slices.DeleteFunc(slices.Clone(p.sessions), func(other *Session) bool { return other == session })
+	// The controller may have stopped, and its last counter is the one that detects an old disk.
+	p.FlushChanges()
+	p.handler.HandleAvailability(now)
+	requests := session.requests
+	session.requests = ordered.Map[uint64, pendingRequest]{}
+	for _, request := range requests.Values() {
+		request.handle(now, nil)
+	}
+}
+
+// Broadcast sends message to every connected controller.
+func (p *Pool) Broadcast(flags protocol.Flags, message *wirev1.RouterMessage) {
+	for _, session := range p.sessions {
+		session.Send(flags, message)
+	}
+}
+
+func (p *Pool) newHeartbeat() *wirev1.RouterMessage {
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: p.handler.NewHeartbeat()}}
+}
+
+func (p *Pool) sendHeartbeats(now clock.Instant) {
+	p.rankKnowledge(now)
+	for _, run := range p.heartbeatHooks {
+		run(now)
+	}
+	p.offerBlocks(now)
+	p.handler.HandleAvailability(now)
+	heartbeat := p.newHeartbeat()
+	for _, session := range p.sessions {
+		if session.IsResponsive() && now.Sub(session.sampledAt) >= sampleInterval {
+			session.sendProbe(now)
+		} else {
+			session.Send(protocol.FlagUrgent, heartbeat)
+		}
+	}
+}
+
+// RunAtHeartbeat calls run before each heartbeat, so that what it sends shares the heartbeat's packet.
+func (p *Pool) RunAtHeartbeat(run func(now clock.Instant)) {
+	p.heartbeatHooks = append(p.heartbeatHooks, run)
+}
+
+// rankKnowledge finds the controllers that are behind or outdated.
+func (p *Pool) rankKnowledge(now clock.Instant) {
+	var highestIndex uint64
+	p.hasCurrent = false
+	for _, session := range p.sessions {
+		if session.IsResponsive() {
+			highestIndex = max(highestIndex, session.status.Index)
+			p.hasCurrent = p.hasCurrent || session.isYoungerThan(currentAge)
+			p.availableAt = now
+		}
+	}
+	for _, session := range p.sessions {
+		if session.status.GetIndex() >= min(p.settledIndex, highestIndex) {
+			session.behindSince = 0
+		} else if session.behindSince == 0 {
+			session.behindSince = now
+		}
+	}
+	p.settledIndex = highestIndex
+	if !p.hasResponsive(func(session *Session) bool { return session.status.CanLogin }) {
+		p.canLoginSince = clock.Never
+	} else {
+		p.canLoginSince = min(p.canLoginSince, now)
+	}
+}
+
+func (p *Pool) hasResponsive(isMatch func(*Session) bool) bool {
+	return slices.ContainsFunc(p.sessions, func(session *Session) bool { return session.IsResponsive() && isMatch(session) })
+}
+
+// HasIndex reports whether a responsive controller has reached index.
+func (p *Pool) HasIndex(index uint64) bool {
+	return p.hasResponsive(func(session *Session) bool { return session.status.Index >= index })
+}
+
+// IsAvailable reports whether any controller is responsive.
+func (p *Pool) IsAvailable() bool { return p.HasIndex(0) }
+
+// CountResponsive returns the number of responsive controllers.
+func (p *Pool) CountResponsive() int {
+	count := 0
+	for _, session := range p.sessions {
+		if session.IsResponsive() {
+			count++
+		}
+	}
+	return count
+}
+
+// IsComplete reports whether every member of the cluster is connected.
+func (p *Pool) IsComplete() bool {
+	memberCount := len(p.Config().GetControllers())
+	return memberCount > 0 && len(p.sessions) >= memberCount
+}
+
+// SelectOwner returns the controller that should own the circuits that current owns, or nil
+// if none is responsive. isNearer says that current is fit to stay, although another is nearer.
+func (p *Pool) SelectOwner(now clock.Instant, current *Session) (best *Session, isNearer bool) {
+	for _, candidate := range p.sessions {
+		if candidate.IsResponsive() && (best == nil || cmp.Or(
+			compareKnowledge(candidate, best), preferTrue(!candidate.isOverdue(), !best.isOverdue()), compareDistance(candidate, best),
+		) < 0) {
+			best = candidate
+		}
+	}
+	if best == nil || current == nil || !current.IsResponsive() {
+		return best, false
+	}
+	isLagging := current.behindSince != 0 && now.Sub(current.behindSince) >= maxIndexLag
+	if (isLagging || current.isOutdated()) && compareKnowledge(best, current) < 0 {
+		return best, false
+	}
+	if best.measureDistance(best.detector.Latency.Minimum()) < current.measureDistance(current.detector.Latency.Minimum()) {
+		return best, true
+	}
+	return current, false
+}
+
+// IsOutdatedAnswer reports whether a permission may have been taken away since an answer at index.
+func (p *Pool) IsOutdatedAnswer(index uint64) bool { return index < p.revocationIndex }
+
+// IsSessionRequired reports whether a staff identity with no valid session must lose everything:
+// whether a controller has been able to issue sessions for long enough that it could have logged in.
+func (p *Pool) IsSessionRequired(now clock.Instant) bool {
+	return p.canLoginSince != clock.Never && now.Sub(p.canLoginSince) >= protocol.DeviceKeepalive
+}
+
+// IsRemoved reports whether the cluster has deleted this router or replaced its key.
+func (p *Pool) IsRemoved() bool { return p.removalIndex != 0 }
+
+// ClusterTimeMs returns cluster time, or 0 if no controller has told it.
+func (p *Pool) ClusterTimeMs() int64 { return p.witness.ReadTimeMs(p.clock.Now()) }
+
+// Summary is the best of the responsive controllers' statuses.
+type Summary struct {
+	// Beacon is the latest signed cluster time, or nil.
+	Beacon          *wirev1.Beacon
+	IsAvailable     bool
+	ViewIndex       uint64
+	DirectoryDigest uint64
+	TicketExpiryMs  int64
+}
+
+// Summarize returns the current Summary.
+func (p *Pool) Summarize() Summary {
+	summary := Summary{Beacon: p.beacon}
+	var best *Session
+	for _, session := range p.sessions {
+		if !session.IsResponsive() {
+			continue
+		}
+		summary.ViewIndex = max(summary.ViewIndex, session.status.ViewIndex)
+		summary.TicketExpiryMs = max(summary.TicketExpiryMs, session.status.TicketExpiryMs)
+		if best == nil || cmp.Or(compareKnowledge(session, best), cmp.Compare(session.preference, best.preference)) < 0 {
+			best = session
+		}
+	}
+	if best != nil {
+		summary.IsAvailable = true
+		summary.DirectoryDigest = best.status.DirectoryDigest
+	}
+	return summary
+}

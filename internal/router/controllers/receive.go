@@ -1,0 +1,157 @@
+package controllers
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Receive handles a message from session, and may retain it. After an error the caller must Remove the session.
+func (p *Pool) Receive(now clock.Instant, session *Session, message *wirev1.ControllerMessage) error {
+	if session.isClosed {
+		return nil
+	}
+	wasResponsive := session.IsResponsive()
+	session.detector.Receive(now)
+	p.Timers.Schedule(&session.timer, session.detector.Deadline())
+	if message.RequestId != 0 {
+		session.handleReply(now, message)
+	} else if err := p.handleNotice(now, session, message); err != nil {
+		return err
+	}
+	if wasResponsive != session.IsResponsive() {
+		p.handler.HandleAvailability(now)
+		p.resumeWaitingCalls(now)
+	}
+	return nil
+}
+
+func (p *Pool) handleNotice(now clock.Instant, session *Session, message *wirev1.ControllerMessage) error {
+	switch body := message.Body.(type) {
+	case *wirev1.ControllerMessage_Status:
+		if err := p.handleStatus(now, session, body.Status); err != nil {
+			return err
+		}
+	case *wirev1.ControllerMessage_Config:
+		session.heldConfig = body.Config
+	case *wirev1.ControllerMessage_Blocks:
+		session.heldBlocks = body.Blocks
+	case *wirev1.ControllerMessage_Witness:
+		report := p.buildWitnessReport(session.id)
+		report.Nonce = body.Witness.GetNonce()
+		session.Send(protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Witness{Witness: report}})
+	case *wirev1.ControllerMessage_Revoke:
+		if session.isTrusted {
+			p.handler.HandleRevoke(now, session.id, body.Revoke)
+		}
+	case *wirev1.ControllerMessage_Error:
+		p.handleRefusal(now, body.Error)
+		return apierror.FromProto(body.Error)
+	}
+	if session.isTrusted {
+		p.applyHeldMessages(now, session)
+	}
+	return nil
+}
+
+func (p *Pool) applyHeldMessages(now clock.Instant, session *Session) {
+	if config := session.heldConfig; config != nil {
+		session.heldConfig = nil
+		p.handleConfig(now, config)
+	}
+	if blocks := session.heldBlocks; blocks != nil {
+		session.heldBlocks = nil
+		p.learnBlocks(now, session, blocks)
+	}
+}
+
+func (p *Pool) buildWitnessReport(receiver ids.Controller) *wirev1.WitnessReport {
+	return p.witness.BuildReport(receiver, p.ClusterEpoch(), p.FindDiskCounter(receiver), p.clock.Now())
+}
+
+func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.Status) error {
+	// A member that started with an empty disk has no cluster epoch.
+	session.isTrusted = status.Ready || status.ClusterEpoch != nil
+	if session.isTrusted {
+		if err := p.adoptClusterEpoch(now, session, status.ClusterEpoch); err != nil {
+			return err
+		}
+	}
+	p.RecordDiskCounter(session.id, status.DiskCounter)
+	p.witness.ObserveStatus(session.id, status, p.clock.Now())
+	if session.status == nil {
+		session.detector.Latency.Observe(now.Sub(session.sampledAt))
+		// Hello is answered slowly after a controller's start, so the next heartbeat measures again.
+		session.sampledAt = now.Add(-sampleInterval)
+		p.Logger.Info("connected to controller", "controller_id", session.id, "log_index", status.Index)
+	}
+	session.status = status
+	if status.Index >= p.settledIndex {
+		session.behindSince = 0
+	} else if session.behindSince == 0 && !session.isYoungerThan(currentAge) && p.HasIndex(p.settledIndex) {
+		session.behindSince = now
+	}
+	if status.Beacon != nil && (p.beacon == nil || !session.isOutdated()) {
+		p.beacon = status.Beacon
+	}
+	if status.Ready {
+		p.applyChanges(now, status)
+	}
+	return nil
+}
+
+func (p *Pool) adoptClusterEpoch(now clock.Instant, source *Session, epoch *wirev1.ClusterEpoch) error {
+	hasAdvanced, err := p.AcceptClusterEpoch(epoch)
+	for _, other := range p.sessions {
+		// The next Hello tells a controller of an older epoch to stop.
+		if hasAdvanced && other != source {
+			p.Remove(now, other)
+		}
+	}
+	return err
+}
+
+// applyChanges passes on what no other controller has announced already.
+func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
+	heardIndex := p.changesIndex
+	p.changesIndex = max(heardIndex, status.Index)
+	changes := status.Changes
+	if changes == nil {
+		return
+	}
+	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex {
+		changes.Everything = false
+		changes.Identities = nil
+		changes.Services = nil
+		changes.Routers = nil
+	}
+	p.revocationIndex = max(p.revocationIndex, changes.RevocationIndex)
+	p.handler.HandleChanges(now, changes)
+}
+
+func (p *Pool) handleConfig(now clock.Instant, config *wirev1.RouterConfig) {
+	if config.Index < p.removalIndex {
+		return
+	}
+	p.removalIndex = 0
+	isCurrent := p.AcceptConfig(config)
+	p.handler.HandleConfig(now, config, isCurrent)
+	for _, session := range p.sessions {
+		if p.FindController(session.id) == nil {
+			p.Remove(now, session)
+		}
+	}
+}
+
+// handleRefusal handles a controller's refusal of the connection.
+func (p *Pool) handleRefusal(now clock.Instant, refusal *apiv1.Error) {
+	config := p.Config()
+	if isDenial(refusal) && config != nil && refusal.Index > config.Index && !p.IsRemoved() {
+		p.Logger.Error("the cluster has deleted this router or replaced its key", "log_index", refusal.Index)
+		p.removalIndex = refusal.Index
+		p.handler.HandleRemoval(now)
+	}
+}

@@ -1,0 +1,175 @@
+package controllers
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// staleAge is five missed lease renewals.
+	staleAge = 5 * time.Second
+	// currentAge is well below staleAge. When quorum is lost the survivors turn
+	// stale a moment apart, which must not move circuits between them.
+	currentAge = staleAge / 2
+	// distanceStep is the difference in latency below which two controllers count as equally near.
+	distanceStep = 15 * time.Millisecond
+	// sampleInterval is the longest time without a latency sample.
+	sampleInterval = 10 * time.Second
+)
+
+var controlTimers = liveness.Config{
+	IdleInterval: protocol.StatusInterval * 3 / 2, MinMargin: protocol.StatusInterval, CloseTimeout: protocol.CloseTimeout,
+}
+
+// ReplyHandler receives a request's reply, or nil if the connection ended first.
+type ReplyHandler func(now clock.Instant, reply *wirev1.ControllerMessage)
+
+type pendingRequest struct {
+	sentAt clock.Instant
+	// isTimed says that the request's latency is typical of a call.
+	isTimed bool
+	handle  ReplyHandler
+}
+
+// Session is one connection to a controller.
+type Session struct {
+	pool     *Pool
+	id       ids.Controller
+	conn     protocol.Conn
+	detector liveness.Detector
+	timer    clock.Timer
+	// preference orders equally near controllers. It is random for each router,
+	// which spreads the routers of a region over its controllers.
+	preference uint64
+	requests   ordered.Map[uint64, pendingRequest]
+
+	// status is nil until the controller has answered Hello.
+	status *wirev1.Status
+	// isTrusted says that the last status was of the router's cluster epoch.
+	isTrusted bool
+	// heldConfig and heldBlocks wait for isTrusted.
+	heldConfig *wirev1.RouterConfig
+	heldBlocks *wirev1.BlockList
+	// sampledAt is when the latency was last measured, or Hello was sent.
+	sampledAt clock.Instant
+	// overdueAt is when a call was last found unanswered in complete silence.
+	overdueAt clock.Instant
+	// behindSince is when the controller was first found to lack an index that
+	// another had reported a heartbeat earlier, or 0.
+	behindSince clock.Instant
+	// offeredIndex is the controller's index when it was last offered the pending blocks.
+	offeredIndex uint64
+	isClosed     bool
+}
+
+// ID returns the controller's ID.
+func (s *Session) ID() ids.Controller { return s.id }
+
+// IsResponsive reports whether the controller is connected, ready and not suspected.
+func (s *Session) IsResponsive() bool {
+	return !s.isClosed && s.status.GetReady() && s.detector.State() == liveness.Alive
+}
+
+// HasAnswered reports whether the controller has answered Hello.
+func (s *Session) HasAnswered() bool { return s.status != nil }
+
+// Send sends a message that has no reply.
+func (s *Session) Send(flags protocol.Flags, message *wirev1.RouterMessage) {
+	s.conn.SendMessage(protocol.Flow{}, flags, message)
+}
+
+// Request sends message in the data class, in order with other such requests.
+func (s *Session) Request(now clock.Instant, message *wirev1.RouterMessage, handle ReplyHandler) {
+	s.sendRequest(protocol.Flow{}, 0, message, pendingRequest{sentAt: now, handle: handle})
+}
+
+func (s *Session) sendRequest(flow protocol.Flow, flags protocol.Flags, message *wirev1.RouterMessage, request pendingRequest) {
+	s.pool.lastRequestID++
+	message.RequestId = s.pool.lastRequestID
+	s.requests.Set(message.RequestId, request)
+	s.conn.SendMessage(flow, flags, message)
+}
+
+func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage) {
+	request := s.requests.Get(reply.RequestId)
+	if request.handle == nil {
+		return
+	}
+	s.requests.Delete(reply.RequestId)
+	if request.isTimed {
+		s.detector.Latency.Observe(now.Sub(request.sentAt))
+		s.sampledAt = now
+	}
+	request.handle(now, reply)
+}
+
+// sendProbe sends a heartbeat that the controller answers.
+func (s *Session) sendProbe(now clock.Instant) {
+	s.sampledAt = now
+	request := pendingRequest{sentAt: now, isTimed: true, handle: func(clock.Instant, *wirev1.ControllerMessage) {}}
+	s.sendRequest(protocol.Flow{}, protocol.FlagUrgent, s.pool.newHeartbeat(), request)
+}
+
+// checkLiveness is the session's timer.
+func (s *Session) checkLiveness(now clock.Instant) {
+	wasResponsive := s.IsResponsive()
+	s.detector.Receive(s.conn.LastReceived())
+	if s.detector.Check(now) {
+		s.sendProbe(now)
+	}
+	if s.detector.State() == liveness.Dead {
+		s.pool.Remove(now, s)
+		return
+	}
+	s.pool.Timers.Schedule(&s.timer, s.detector.Deadline())
+	if wasResponsive != s.IsResponsive() {
+		s.pool.handler.HandleAvailability(now)
+	}
+}
+
+func (s *Session) isOverdue() bool { return s.conn.LastReceived() < s.overdueAt }
+
+func (s *Session) isYoungerThan(limit time.Duration) bool {
+	return s.status != nil && s.status.AgeMs >= 0 && s.status.AgeMs < limit.Milliseconds()
+}
+
+// isOutdated reports whether the controller is stale while another is current.
+func (s *Session) isOutdated() bool { return s.pool.hasCurrent && !s.isYoungerThan(staleAge) }
+
+// measureDistance returns the latency in units of distanceStep. Within the router's region only queueing counts.
+func (s *Session) measureDistance(latency time.Duration) time.Duration {
+	if s.status.Region == s.pool.Config().GetRegion() {
+		return (latency - s.detector.Latency.Minimum()) / distanceStep
+	}
+	return 1 + latency/distanceStep
+}
+
+// compareKnowledge prefers the controller that is not behind, then the one that is not outdated.
+func compareKnowledge(a, b *Session) int {
+	return cmp.Or(preferTrue(a.behindSince == 0, b.behindSince == 0), preferTrue(!a.isOutdated(), !b.isOutdated()))
+}
+
+// compareDistance prefers the controller with the least distance and queueing.
+func compareDistance(a, b *Session) int {
+	return cmp.Or(
+		cmp.Compare(a.measureDistance(a.detector.Latency.Smoothed()), b.measureDistance(b.detector.Latency.Smoothed())),
+		cmp.Compare(a.preference, b.preference),
+	)
+}
+
+func preferTrue(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}

@@ -1,0 +1,170 @@
+package edge
+
+import (
+	"time"
+	"unicode/utf8"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/egress"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxNameLength and maxVersionLength bound what a device can make a router announce.
+	maxNameLength    = 253
+	maxVersionLength = 64
+	// maxRequestSize bounds what a device can make a router hold and relay, apart from a token.
+	maxRequestSize = 4 << 10
+	// maxMessageSize has room for a session token or an ID token.
+	maxMessageSize = maxRequestSize + token.MaxSessionSize
+)
+
+// Device is one device's connection.
+type Device struct {
+	server        *Server
+	conn          protocol.Conn
+	identity      *wirev1.Device
+	keyPrefix     uint64
+	account       *account
+	sourceAddress string
+	client        *ingress.Client
+	// host is nil until the first bind.
+	host *egress.Host
+	// pendingBinds holds the recent binds, so that an answer that follows an unbind binds nothing.
+	pendingBinds map[uint64]*pendingBind
+
+	// The next three fields are from the device's pings.
+	keepalive  time.Duration
+	version    string
+	isWatching bool
+	// reportedExpiryMs is the session's expiry as of the last sweep.
+	reportedExpiryMs int64
+	isRemoved        bool
+}
+
+// pendingBind is shared by the unanswered binds of one binding.
+type pendingBind struct{ isCancelled bool }
+
+// Receive handles a frame from device, and removes a device that violates the protocol.
+func (s *Server) Receive(now clock.Instant, device *Device, frameType protocol.FrameType, flags protocol.Flags, payload []byte) {
+	if !device.isRemoved && !device.handleFrame(now, frameType, flags, payload) {
+		s.Remove(now, device, false)
+	}
+}
+
+func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, flags protocol.Flags, payload []byte) (isValid bool) {
+	switch frameType {
+	case protocol.FrameChannel:
+		var header protocol.ChannelHeader
+		segment, err := header.Parse(payload)
+		if err == nil {
+			d.server.ingress.HandleSegment(now, d.client, flags, &header, segment)
+		}
+		return err == nil
+	case protocol.FrameRouted:
+		// A host may send before it binds on a new connection.
+		return d.host == nil || d.server.egress.HandleHostFrame(now, d.host, flags, payload)
+	case protocol.FrameMessage:
+		message := new(wirev1.DeviceMessage)
+		if message.UnmarshalVT(payload) != nil {
+			return false
+		}
+		if err := checkSize(message, len(payload)); err != nil {
+			d.replyError(message.RequestId, apierror.ToProto(err))
+		} else {
+			d.handleMessage(now, message)
+		}
+		return true
+	}
+	return false
+}
+
+func checkSize(message *wirev1.DeviceMessage, size int) error {
+	tokenSize := len(message.GetLogin().GetIdToken()) + len(message.GetPresent().GetToken()) + len(message.GetLookup().GetToken()) +
+		len(message.GetBind().GetToken()) + len(message.GetRenew().GetToken())
+	if limit := min(maxRequestSize+tokenSize, maxMessageSize); size > limit && message.GetClose() == nil {
+		return apierror.New(apierror.InvalidArgument, "the request is too large: size=%d limit=%d", size, limit)
+	}
+	return nil
+}
+
+func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage) {
+	requestID := message.RequestId
+	switch body := message.Body.(type) {
+	case *wirev1.DeviceMessage_Ping:
+		d.handlePing(requestID, body.Ping)
+	case *wirev1.DeviceMessage_Present:
+		d.server.ingress.Present(now, d.client, body.Present.GetToken())
+	case *wirev1.DeviceMessage_Resolve:
+		d.server.ingress.Resolve(now, d.client, body.Resolve, func(offer *wirev1.Offer, failure *apiv1.Error) {
+			if failure != nil {
+				d.replyError(requestID, failure)
+			} else {
+				d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Offer{Offer: offer}})
+			}
+		})
+	case *wirev1.DeviceMessage_Close:
+		d.server.ingress.CloseChannel(now, d.client, body.Close)
+	case *wirev1.DeviceMessage_Unbind:
+		d.handleUnbind(now, body.Unbind)
+	case *wirev1.DeviceMessage_Login:
+		d.relayLogin(now, requestID, body.Login)
+	case *wirev1.DeviceMessage_Lookup:
+		d.relayLookup(now, requestID, body.Lookup)
+	case *wirev1.DeviceMessage_Renew:
+		d.relayRenew(now, requestID, body.Renew)
+	case *wirev1.DeviceMessage_Bind:
+		d.relayBind(now, requestID, body.Bind)
+	case *wirev1.DeviceMessage_Keys:
+		d.relayKeys(now, requestID, body.Keys)
+	case *wirev1.DeviceMessage_Path:
+		d.relayPath(now, requestID, body.Path)
+	default:
+		d.replyError(requestID, apierror.ToProto(apierror.New(apierror.InvalidArgument, "this router does not know the request's type")))
+	}
+}
+
+func (d *Device) handlePing(requestID uint64, ping *wirev1.Ping) {
+	if ping.KeepaliveMs != 0 {
+		d.keepalive = min(time.Duration(ping.KeepaliveMs)*time.Millisecond, protocol.DeviceKeepalive)
+	}
+	if d.version == "" && ping.Version != "" && len(ping.Version) <= maxVersionLength && utf8.ValidString(ping.Version) {
+		d.version = ping.Version
+		d.server.unreported.Set(d.keyPrefix, d)
+	}
+	d.isWatching = d.isWatching || ping.Watch
+	if requestID != 0 {
+		d.reply(requestID, newWelcomeMessage(d.server.newWelcome()))
+	}
+}
+
+func (d *Device) handleUnbind(now clock.Instant, request *wirev1.Unbind) {
+	if pending := d.pendingBinds[request.Binding]; pending != nil {
+		pending.isCancelled = true
+		delete(d.pendingBinds, request.Binding)
+	}
+	if d.host != nil {
+		d.server.egress.Unbind(now, d.host, request)
+	}
+}
+
+// reply sends a view in the data class, since it may be large, and anything else as signaling.
+func (d *Device) reply(requestID uint64, message *wirev1.EdgeMessage) {
+	flags := protocol.FlagUrgent
+	if message.GetLookup() != nil || message.GetLogin().GetView() != nil {
+		flags = 0
+	}
+	message.RequestId = requestID
+	d.conn.SendMessage(protocol.Flow{}, flags, message)
+}
+
+func (d *Device) replyError(requestID uint64, failure *apiv1.Error) {
+	if requestID != 0 {
+		d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: failure}})
+	}
+}

@@ -1,0 +1,142 @@
+package edge
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/egress"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// spendRequest takes one request to a controller from the key's budget, or returns why it cannot.
+func (d *Device) spendRequest(now clock.Instant) *apiv1.Error {
+	if identity := ids.Identity(d.identity.IdentityId); d.server.pool.IsBlocked(identity) {
+		return apierror.ToProto(apierror.New(apierror.PermissionDenied, "identity_id=%d is blocked", identity))
+	}
+	if d.account.pendingCount < maxPendingCount && d.account.requests.AllowN(toTime(now), 1) {
+		return nil
+	}
+	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond, Message: fmt.Sprintf(
+		"the identity is over its budget at this router: pending_count=%d limit=%d, requests a second limit=%d", d.account.pendingCount, maxPendingCount, requestRate)})
+}
+
+// relay sends the call's request to a controller, and answers the device with the error or with the result of convert.
+func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Call, convert func(clock.Instant, *wirev1.ControllerMessage) *wirev1.EdgeMessage) {
+	if refusal := d.spendRequest(now); refusal != nil {
+		d.replyError(requestID, refusal)
+		return
+	}
+	d.account.pendingCount++
+	call.Identity = ids.Identity(d.identity.IdentityId)
+	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
+		d.account.pendingCount--
+		switch failure := reply.GetError(); {
+		case d.isRemoved:
+		case failure != nil:
+			d.replyError(requestID, failure)
+		default:
+			d.reply(requestID, convert(now, reply))
+		}
+	}
+	d.server.pool.Call(now, call)
+}
+
+func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1.LoginRequest) {
+	request.Device = d.identity
+	call := controllers.Call{Need: controllers.NeedLogin, MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: request}}}
+	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+		login := reply.GetLogin()
+		if login != nil {
+			d.server.ingress.HandleLogin(now, d.client, login)
+			login.Confirmation = nil
+		}
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Login{Login: login}}
+	})
+}
+
+func (d *Device) relayLookup(now clock.Instant, requestID uint64, request *wirev1.LookupRequest) {
+	request.Device = d.identity
+	call := controllers.Call{Need: controllers.NeedDial, MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: request}}}
+	d.relay(now, requestID, call, func(_ clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: reply.GetLookup()}}
+	})
+}
+
+func (d *Device) relayRenew(now clock.Instant, requestID uint64, request *wirev1.RenewRequest) {
+	request.Device = d.identity
+	call := controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: request}}}
+	d.relay(now, requestID, call, func(_ clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Renew{Renew: reply.GetRenew()}}
+	})
+}
+
+func (d *Device) relayKeys(now clock.Instant, requestID uint64, request *wirev1.KeysRequest) {
+	d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: request}}}, ConvertHostReply)
+}
+
+func (d *Device) relayPath(now clock.Instant, requestID uint64, request *wirev1.PathRequest) {
+	request.Device = d.identity
+	d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: request}}}, ConvertHostReply)
+}
+
+// ConvertHostReply converts a controller's answer to a KeysRequest or a PathRequest, which may be an error.
+func ConvertHostReply(_ clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+	switch body := reply.Body.(type) {
+	case *wirev1.ControllerMessage_Keys:
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Keys{Keys: body.Keys}}
+	case *wirev1.ControllerMessage_Path:
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Path{Path: body.Path}}
+	default:
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: reply.GetError()}}
+	}
+}
+
+func (d *Device) checkBind(request *wirev1.BindRequest) error {
+	if len(request.Instance) > maxNameLength || !utf8.ValidString(request.Instance) {
+		return apierror.New(apierror.InvalidArgument, "instance must be UTF-8 with length=%d at most %d", len(request.Instance), maxNameLength)
+	}
+	if expected := protocol.DeriveBinding(d.identity.PublicKey, request.HandshakeKey); ids.Binding(request.Binding) != expected {
+		return apierror.New(apierror.InvalidArgument, "binding=%x does not follow from the keys: expected=%x", request.Binding, expected)
+	}
+	return nil
+}
+
+func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.BindRequest) {
+	if err := d.checkBind(request); err != nil {
+		d.replyError(requestID, apierror.ToProto(err))
+		return
+	}
+	if d.host == nil {
+		d.host = egress.NewHost(d.conn)
+		d.pendingBinds = map[uint64]*pendingBind{}
+	}
+	if d.account.pendingCount == 0 || len(d.pendingBinds) > egress.MaxTerminatorCount {
+		clear(d.pendingBinds)
+	}
+	pending := cmp.Or(d.pendingBinds[request.Binding], new(pendingBind))
+	d.pendingBinds[request.Binding] = pending
+	request.Device = d.identity
+	call := controllers.Call{MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: request}}}
+	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+		grant := reply.GetBind()
+		var err error = apierror.New(apierror.Rejected, "binding=%x was unbound while its bind was unanswered", request.Binding)
+		if grant != nil && !pending.isCancelled {
+			err = d.server.egress.Bind(now, d.host, &wirev1.Presence{
+				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
+				Binding: request.Binding, Online: true, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
+			}, grant)
+		}
+		if err != nil {
+			return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: apierror.ToProto(err)}}
+		}
+		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Bind{Bind: grant}}
+	})
+}

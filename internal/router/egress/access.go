@@ -1,0 +1,231 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// An allowed access is forgotten after accessRetention without a frame or an
+	// audit. Audits alternate between two egresses. A denial outlasts every pass.
+	accessRetention = 3 * protocol.AuditInterval
+	denialRetention = protocol.KeySetLifetime + time.Minute
+	// maxAccessCount bounds the table. Past it, frames of new accesses are dropped.
+	maxAccessCount = 1 << 22
+	// maxHeldSize bounds the frames that wait for checks, and maxHeldFrameCount those of one access.
+	maxHeldSize       = 16 << 20
+	maxHeldFrameCount = 64
+)
+
+// accessKey has identity 0 in a terminator's own access.
+type accessKey struct {
+	binding   ids.Binding
+	keyPrefix uint64
+	identity  ids.Identity
+	ingress   ids.Router
+}
+
+type heldFrame struct {
+	flags   protocol.Flags
+	flow    protocol.Flow
+	encoded []byte
+}
+
+// access is what a controller is asked about all circuits of one identity, from one ingress, to one listener.
+type access struct {
+	accessKey
+	terminator *terminator
+	// path and incarnation are those of the last frame, ingress first.
+	path        protocol.Path
+	incarnation ids.Incarnation
+	// floor is the greatest index that is claimed to authorize the access, first seen at floorAt.
+	floor   uint64
+	floorAt clock.Instant
+	// checkedIndex is the index of the last verdict, or 0.
+	checkedIndex uint64
+	usedAt       clock.Instant
+	// denial is nil unless the last final verdict was a denial.
+	denial *apiv1.Error
+	// isHeld says that frames wait in held for the next verdict.
+	isHeld bool
+	held   []heldFrame
+}
+
+func (a *access) raiseFloor(now clock.Instant, index uint64) {
+	if index > a.floor {
+		a.floor = index
+		a.floorAt = now
+	}
+}
+
+// findAccess returns the entry for key, or nil. It may date from an earlier bind of the same listener.
+func (e *Egress) findAccess(bound *terminator, key accessKey) *access {
+	entry := e.accesses.Get(key)
+	if entry != nil && entry.terminator != bound {
+		// No change was tracked while the listener was away.
+		entry.terminator = bound
+		entry.checkedIndex = 0
+		e.checks.Add(entry, entry.usedAt)
+	}
+	return entry
+}
+
+// addAccess returns a new entry that a controller will check, or nil if the table is full.
+func (e *Egress) addAccess(now clock.Instant, bound *terminator, key accessKey) *access {
+	if e.accesses.Len() >= maxAccessCount || key.identity == 0 {
+		return nil
+	}
+	entry := &access{accessKey: key, terminator: bound, floor: bound.own.floor, floorAt: now}
+	e.accesses.Set(key, entry)
+	e.accessCounts[key.identity]++
+	e.checks.Add(entry, now.Add(protocol.ReportInterval))
+	return entry
+}
+
+func (e *Egress) sweepAccesses(now clock.Instant) {
+	for _, unused := range e.accesses.Select(func(entry *access) bool {
+		return now.Sub(entry.usedAt) >= denialRetention || entry.denial == nil && now.Sub(entry.usedAt) >= accessRetention
+	}) {
+		e.releaseHeldFrames(unused, false)
+		e.accesses.Delete(unused.accessKey)
+		e.checks.Remove(unused)
+		if e.accessCounts[unused.identity]--; e.accessCounts[unused.identity] == 0 {
+			delete(e.accessCounts, unused.identity)
+		}
+	}
+}
+
+func (e *Egress) isLive(entry *access) bool {
+	if e.terminators.Get(entry.binding) != entry.terminator {
+		return false
+	}
+	return entry.identity == 0 || e.accesses.Get(entry.accessKey) == entry
+}
+
+func (e *Egress) recheckAccess(now clock.Instant, entry *access, revocationIndex uint64) {
+	isHosted := entry.identity == 0 && entry.terminator.presence.HostId == 0
+	if !isHosted && entry.denial == nil && (entry.checkedIndex < revocationIndex || revocationIndex == 0) {
+		e.checks.Add(entry, now)
+	}
+}
+
+func newRevalidateRequest(entries []*access) *wirev1.RouterMessage {
+	request := &wirev1.RevalidateRequest{Accesses: make([]*wirev1.Access, len(entries))}
+	for index, entry := range entries {
+		presence := entry.terminator.presence
+		request.Accesses[index] = &wirev1.Access{
+			IdentityId: uint32(entry.identity), IdentityKeyPrefix: entry.keyPrefix, IngressId: uint32(entry.ingress), ServiceId: presence.ServiceId,
+			HostId: presence.HostId, HostKeyPrefix: token.KeyPrefix(presence.HostKey), TerminatorId: presence.TerminatorId, Index: entry.floor,
+		}
+	}
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}
+}
+
+func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, message *wirev1.ControllerMessage) uint64 {
+	reply := message.GetRevalidate()
+	isDenied, isRouterForbidden := newSet(reply.GetDenied()), newSet(reply.GetRouterForbidden())
+	for index, entry := range entries {
+		switch {
+		case !e.isLive(entry):
+			e.releaseHeldFrames(entry, false)
+		case reply == nil:
+			e.settleWithoutVerdict(now, entry)
+		case isDenied[uint32(index)] && isFinalDenial(now, entry, reply):
+			e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden[uint32(index)])
+		case isDenied[uint32(index)] || entry.denial != nil && reply.Index < entry.checkedIndex:
+			e.settleWithoutVerdict(now, entry)
+			e.checks.Defer(entry)
+		default:
+			entry.checkedIndex = reply.Index
+			entry.denial = nil
+			e.releaseHeldFrames(entry, true)
+		}
+	}
+	return reply.GetIndex()
+}
+
+// isFinalDenial reports whether the controller knows of the grant that is claimed. One that has
+// proved its state current since the claim was made knows of every real grant before it.
+func isFinalDenial(now clock.Instant, entry *access, reply *wirev1.RevalidateReply) bool {
+	age := time.Duration(reply.AgeMs) * time.Millisecond
+	return reply.Index >= entry.floor || age >= 0 && age+protocol.HeartbeatInterval < now.Sub(entry.floorAt)
+}
+
+// settleWithoutVerdict passes on the held frames, unless a denial stands that no later grant is claimed to replace.
+func (e *Egress) settleWithoutVerdict(now clock.Instant, entry *access) {
+	if entry.denial != nil && entry.floor > entry.denial.Index {
+		entry.denial = nil
+	}
+	if entry.denial != nil && entry.isHeld {
+		e.denyAccess(now, entry, entry.denial)
+	}
+	e.releaseHeldFrames(entry, true)
+}
+
+func (e *Egress) applyDenial(now clock.Instant, entry *access, coveredIndex, checkedIndex uint64, isRouterForbidden bool) {
+	entry.checkedIndex = checkedIndex
+	reason := apierror.ToProto(apierror.New(apierror.PermissionDenied, "access was revoked").WithIndex(coveredIndex))
+	switch {
+	case entry.identity == 0 && isRouterForbidden:
+		e.withdrawTerminator(now, entry.terminator, newRouterForbiddenError(coveredIndex))
+	case entry.identity == 0:
+		e.withdrawTerminator(now, entry.terminator, reason)
+	case isRouterForbidden:
+		lost := apierror.New(apierror.CircuitLost, "the use of a router of the circuit was revoked")
+		e.denyAccess(now, entry, apierror.ToProto(lost.WithIndex(coveredIndex)))
+	default:
+		e.denyAccess(now, entry, reason)
+	}
+}
+
+// denyAccess refuses the access's frames, and tells both ends.
+func (e *Egress) denyAccess(now clock.Instant, entry *access, reason *apiv1.Error) {
+	entry.denial = reason
+	e.releaseHeldFrames(entry, false)
+	if entry.path.Len() == 0 {
+		return
+	}
+	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Denied{
+		Denied: &wirev1.Denied{IdentityId: uint32(entry.identity), KeyPrefix: entry.keyPrefix, Error: reason},
+	}}
+	toHost := protocol.Header{Path: entry.path, Kind: protocol.KindMessage, Incarnation: entry.incarnation, Binding: entry.binding}
+	toIngress := toHost.NewReply(protocol.KindMessage)
+	e.links.SendMessage(now, 0, &toIngress, message)
+	// Marshaling fails only for required fields, and proto3 has none.
+	body, _ := message.MarshalVT()
+	entry.terminator.host.conn.Send(toHost.Flow(), protocol.FrameRouted, protocol.FlagUrgent, toHost.Append(e.scratch[:0]), body)
+}
+
+// holdFrame keeps a frame until the next verdict, which it asks for at once.
+func (e *Egress) holdFrame(now clock.Instant, entry *access, flags protocol.Flags, header *protocol.Header, body []byte) {
+	if !entry.isHeld {
+		entry.isHeld = true
+		e.checks.Add(entry, now)
+	}
+	if len(entry.held) < maxHeldFrameCount && e.heldSize < maxHeldSize {
+		encoded := append(header.Append(nil), body...)
+		entry.held = append(entry.held, heldFrame{flags: flags, flow: header.Flow(), encoded: encoded})
+		e.heldSize += len(encoded)
+	}
+	if !e.pool.IsAvailable() {
+		e.settleWithoutVerdict(now, entry)
+	}
+}
+
+func (e *Egress) releaseHeldFrames(entry *access, isAllowed bool) {
+	for _, frame := range entry.held {
+		e.heldSize -= len(frame.encoded)
+		if isAllowed {
+			entry.terminator.host.conn.Send(frame.flow, protocol.FrameRouted, frame.flags, frame.encoded, nil)
+		}
+	}
+	entry.held = nil
+	entry.isHeld = false
+}

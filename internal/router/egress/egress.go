@@ -1,0 +1,158 @@
+// Package egress passes frames between links and the listeners that are bound
+// at a router. It holds terminators and accesses, and nothing for a circuit. It is sans-I/O.
+package egress
+
+import (
+	"crypto/ecdh"
+	"math"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/link"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const maxCheckBatchSize = 4096
+
+// Options configures an Egress.
+type Options struct {
+	Pool  *controllers.Pool
+	Links *link.Table
+	// ClusterID and ExchangeKey derive the key that verifies each controller's passes.
+	ClusterID   string
+	ExchangeKey *ecdh.PrivateKey
+}
+
+// Egress is the egress side of one start of a router.
+type Egress struct {
+	*machine.Environment
+	pool        *controllers.Pool
+	links       *link.Table
+	clusterID   string
+	exchangeKey *ecdh.PrivateKey
+	// passKeys caches the keys of the current configuration's controllers.
+	passKeys map[ids.Controller]*token.PassKey
+
+	// hosts holds the connections that have a terminator.
+	hosts       ordered.Map[*Host, *Host]
+	terminators ordered.Map[ids.Binding, *terminator]
+	// bindCounts holds the number of terminators of each host key.
+	bindCounts map[uint64]int
+	// unreported holds the changes that presenceTimer sends to the controllers.
+	unreported    []*wirev1.Presence
+	presenceTimer clock.Timer
+
+	accesses ordered.Map[accessKey, *access]
+	// accessCounts holds the number of accesses of each dialing identity.
+	accessCounts map[ids.Identity]int32
+	// heldSize is the bytes of all frames that wait for a check.
+	heldSize int
+	checks   *controllers.Batcher[*access]
+
+	// header and scratch are reused so that a frame costs no allocation.
+	header  protocol.Header
+	scratch [protocol.MaxHeaderSize]byte
+}
+
+// New returns an Egress with no terminators.
+func New(now clock.Instant, environment *machine.Environment, options Options) *Egress {
+	e := &Egress{
+		Environment: environment, pool: options.Pool, links: options.Links, clusterID: options.ClusterID, exchangeKey: options.ExchangeKey,
+		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, accessCounts: map[ids.Identity]int32{},
+	}
+	e.presenceTimer.Fire = e.reportChanges
+	e.checks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
+		MaxSize: maxCheckBatchSize, IsLive: e.isLive, NewRequest: newRevalidateRequest, HandleReply: e.handleVerdicts,
+	})
+	e.pool.RunAtHeartbeat(e.enforceSessions)
+	e.RunPeriodically(now, protocol.AuditInterval/2, e.sweepAccesses)
+	return e
+}
+
+// AccessCount returns the number of (identity, listener, ingress) entries.
+func (e *Egress) AccessCount() int { return e.accesses.Len() }
+
+// TerminatorCount returns the number of bindings.
+func (e *Egress) TerminatorCount() int { return e.terminators.Len() }
+
+// HandleConfig forgets the keys of the previous configuration.
+func (e *Egress) HandleConfig() { clear(e.passKeys) }
+
+// HandleChanges checks again whatever changes names, and tells the hosts what concerns them.
+func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
+	if len(changes.LostRouters) > 0 {
+		message := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_LostRouters{LostRouters: &wirev1.LostRouters{Routers: changes.LostRouters}}}
+		for _, host := range e.hosts.Values() {
+			host.conn.SendMessage(protocol.Flow{}, protocol.FlagBackground, message)
+		}
+	}
+	if e.terminators.Len() == 0 || !changes.Everything && len(changes.Identities)+len(changes.Services)+len(changes.Routers) == 0 {
+		return
+	}
+	identities, services, routers := newSet(changes.Identities), newSet(changes.Services), newSet(changes.Routers)
+	affectsAll := changes.Everything || routers[uint32(e.Self)]
+	isAffected := func(bound *terminator) bool {
+		return affectsAll || services[bound.presence.ServiceId] || identities[bound.presence.HostId]
+	}
+	affected := e.terminators.Select(isAffected)
+	for _, bound := range affected {
+		e.recheckAccess(now, &bound.own, changes.RevocationIndex)
+		if bound.presence.HostId != 0 && bound.presence.Online && (changes.Everything || services[bound.presence.ServiceId]) {
+			bound.host.conn.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Rebind{Rebind: &wirev1.Rebind{Binding: bound.presence.Binding}}})
+		}
+	}
+	hasNamedIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return e.accessCounts[ids.Identity(id)] > 0 })
+	if len(affected) == 0 && len(routers) == 0 && !hasNamedIdentity {
+		return
+	}
+	for _, entry := range e.accesses.Values() {
+		if isAffected(entry.terminator) || identities[uint32(entry.identity)] || routers[uint32(entry.ingress)] {
+			e.recheckAccess(now, entry, changes.RevocationIndex)
+		}
+	}
+}
+
+func newSet(members []uint32) map[uint32]bool {
+	set := make(map[uint32]bool, len(members))
+	for _, member := range members {
+		set[member] = true
+	}
+	return set
+}
+
+// HandleBlock withdraws the terminators of identity, and resets the circuits that it has dialed.
+func (e *Egress) HandleBlock(now clock.Instant, identity ids.Identity) {
+	reason := newBlockedError(identity)
+	for _, bound := range e.terminators.Select(func(bound *terminator) bool { return ids.Identity(bound.presence.HostId) == identity }) {
+		e.withdrawTerminator(now, bound, reason)
+	}
+	for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.identity == identity }) {
+		e.denyAccess(now, entry, reason)
+	}
+}
+
+// HandleRemoval withdraws every terminator, after the cluster has removed this router.
+func (e *Egress) HandleRemoval(now clock.Instant) {
+	for _, bound := range e.terminators.CloneValues() {
+		e.withdrawTerminator(now, bound, newRouterForbiddenError(0))
+	}
+}
+
+// newBlockedError has the greatest index, since a pending block overrides every grant.
+func newBlockedError(identity ids.Identity) *apiv1.Error {
+	return apierror.ToProto(apierror.New(apierror.PermissionDenied, "identity_id=%d is blocked", identity).WithIndex(math.MaxUint64))
+}
+
+func newRouterForbiddenError(index uint64) *apiv1.Error {
+	return apierror.ToProto(&apierror.Error{
+		Code: apierror.PermissionDenied, Message: "the host may no longer use this router", Index: index, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN,
+	})
+}

@@ -1,0 +1,121 @@
+package egress
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// HandleFrame passes a frame from an ingress to its listener.
+func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
+	bound := e.terminators.Get(header.Binding)
+	switch {
+	case bound == nil || header.Kind == protocol.KindOpen && !e.hasValidPass(bound, header):
+		e.replyNoListener(now, header)
+	case !header.HasAuthorization() || e.admitSegment(now, bound, flags, header, body):
+		bound.host.conn.Send(header.Flow(), protocol.FrameRouted, flags, header.Append(e.scratch[:0]), body)
+	}
+}
+
+func (e *Egress) replyNoListener(now clock.Instant, request *protocol.Header) {
+	if request.Kind == protocol.KindUnreachable {
+		return
+	}
+	e.header = request.NewReply(protocol.KindMessage)
+	e.header.Identity = request.Identity
+	e.header.Sequence = request.Sequence
+	e.links.SendMessage(now, 0, &e.header, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_NoListener{NoListener: &wirev1.NoListener{}}})
+}
+
+// hasValidPass reports whether a current member of the cluster issued the frame's pass, and it has not expired.
+func (e *Egress) hasValidPass(bound *terminator, header *protocol.Header) bool {
+	issuer, expiresAt, isWellFormed := token.ParsePass(header.Pass)
+	if !isWellFormed || e.pool.ClusterTimeMs() >= expiresAt.UnixMilli() {
+		return false
+	}
+	key := e.passKeys[issuer]
+	if key == nil {
+		var err error
+		if key, err = token.DerivePassKey(e.exchangeKey, e.pool.FindController(issuer).GetExchangeKey(), e.clusterID); err != nil {
+			return false
+		}
+		e.passKeys[issuer] = key
+	}
+	return key.Verify(header.Pass, header.Ingress(), ids.Service(bound.presence.ServiceId), header.Binding)
+}
+
+// admitSegment reports whether a segment may pass now. Otherwise it is held or refused.
+func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protocol.Flags, header *protocol.Header, body []byte) bool {
+	key := accessKey{binding: header.Binding, keyPrefix: header.KeyPrefix, identity: header.Identity, ingress: header.Ingress()}
+	entry := e.findAccess(bound, key)
+	needsCheck := false
+	if entry == nil {
+		if entry = e.addAccess(now, bound, key); entry == nil {
+			return false
+		}
+		needsCheck = header.Kind != protocol.KindOpen && !e.hasValidPass(bound, header)
+	}
+	entry.path = header.Path
+	entry.incarnation = header.Incarnation
+	entry.usedAt = now
+	entry.raiseFloor(now, header.Index)
+	mayBeLifted := entry.denial != nil && (header.Kind == protocol.KindOpen || header.Index > entry.denial.Index)
+	switch {
+	case e.pool.IsBlocked(header.Identity):
+		e.denyAccess(now, entry, newBlockedError(header.Identity))
+	case needsCheck || mayBeLifted || entry.isHeld:
+		e.holdFrame(now, entry, flags, header, body)
+	case entry.denial != nil:
+		e.denyAccess(now, entry, entry.denial)
+	default:
+		return true
+	}
+	return false
+}
+
+// HandleHostFrame passes a FrameRouted from host toward an ingress. It reports whether the frame was valid.
+func (e *Egress) HandleHostFrame(now clock.Instant, host *Host, flags protocol.Flags, frame []byte) bool {
+	var header protocol.Header
+	body, err := header.Parse(frame)
+	isSendable := header.Kind == protocol.KindSegment || header.Kind == protocol.KindMessage
+	if err != nil || !isSendable || !header.IsReturn || header.Path.Source() != e.Self || len(body) > protocol.MaxSegmentSize {
+		return false
+	}
+	bound := host.terminators.Get(header.Binding)
+	if bound == nil || header.Kind == protocol.KindMessage && !e.admitMessage(now, bound, &header, body) {
+		return true
+	}
+	if !e.links.Send(now, protocol.LimitFlags(flags, len(body)), &header, body) {
+		e.links.ReportUnreachable(now, &header)
+	}
+	return true
+}
+
+// admitMessage refuses the messages that only a router may send, and keeps the accesses of an Audit checked.
+func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *protocol.Header, body []byte) bool {
+	message := new(wirev1.CircuitMessage)
+	if message.UnmarshalVT(body) != nil || message.GetDenied() != nil || message.GetNoListener() != nil {
+		return false
+	}
+	for _, audited := range message.GetAudit().GetCircuits() {
+		key := accessKey{binding: header.Binding, keyPrefix: audited.KeyPrefix, identity: ids.Identity(audited.IdentityId), ingress: header.Ingress()}
+		entry := e.findAccess(bound, key)
+		// A host may fill only half of the table, so that it cannot crowd out opens.
+		if entry == nil && e.accesses.Len() < maxAccessCount/2 {
+			entry = e.addAccess(now, bound, key)
+		}
+		if entry == nil {
+			continue
+		}
+		entry.path = header.Path.Reverse()
+		entry.incarnation = header.Incarnation
+		entry.usedAt = now
+		entry.raiseFloor(now, audited.Index)
+		if entry.denial != nil && audited.Index <= entry.checkedIndex {
+			e.denyAccess(now, entry, entry.denial)
+		}
+	}
+	return true
+}

@@ -1,0 +1,191 @@
+package egress
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// MaxBindCount bounds the terminators of one key at one router.
+	MaxBindCount = 1 << 13
+	// MaxTerminatorCount bounds the terminators of one router, as controllers do.
+	MaxTerminatorCount   = 1 << 16
+	maxPresenceBatchSize = 4096
+)
+
+// Host is the hosting side of one device's connection, or of the router's own hosted services.
+type Host struct {
+	conn        protocol.Conn
+	terminators ordered.Map[ids.Binding, *terminator]
+}
+
+// NewHost returns a Host with no terminators.
+func NewHost(conn protocol.Conn) *Host { return &Host{conn: conn} }
+
+// terminator is one binding. While presence.Online is false it is not offered
+// to new circuits, and its streams continue.
+type terminator struct {
+	host *Host
+	// presence is replaced and never modified, since reports refer to it.
+	presence *wirev1.Presence
+	// own is the check of the host's permission to bind through this router.
+	own access
+	// sessionExpiryMs is when a staff host's session ends, in cluster time, or 0 for any other host.
+	sessionExpiryMs int64
+}
+
+// Bind adds or updates a terminator that grant allows. grant is nil for one that the router hosts.
+func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, grant *wirev1.BindReply) error {
+	binding := ids.Binding(presence.Binding)
+	keyPrefix := token.KeyPrefix(presence.HostKey)
+	bound := e.terminators.Get(binding)
+	switch {
+	case e.pool.IsBlocked(ids.Identity(presence.HostId)):
+		return apierror.FromProto(newBlockedError(ids.Identity(presence.HostId)))
+	case bound != nil && (bound.presence.ServiceId != presence.ServiceId || bound.presence.HostId != presence.HostId):
+		return apierror.New(apierror.InvalidArgument, "binding=%x already belongs to service_id=%d", binding, bound.presence.ServiceId)
+	case bound == nil && (grant != nil && e.bindCounts[keyPrefix] >= MaxBindCount || e.terminators.Len() >= MaxTerminatorCount):
+		return &apierror.Error{Code: apierror.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
+			"too many listeners at this router: identity_count=%d limit=%d, router_count=%d limit=%d",
+			e.bindCounts[keyPrefix], MaxBindCount, e.terminators.Len(), MaxTerminatorCount)}
+	case bound == nil:
+		bound = &terminator{}
+		bound.own = access{accessKey: accessKey{binding: binding}, terminator: bound}
+		e.terminators.Set(binding, bound)
+		e.bindCounts[keyPrefix]++
+	default:
+		e.detachTerminator(bound)
+	}
+	if !presence.EqualVT(bound.presence) {
+		e.queuePresence(now, presence)
+	}
+	bound.presence = presence
+	bound.host = host
+	host.terminators.Set(binding, bound)
+	e.hosts.Set(host, host)
+	bound.own.raiseFloor(now, grant.GetIndex())
+	bound.own.checkedIndex = grant.GetIndex()
+	bound.sessionExpiryMs = 0
+	if grant.GetRequiresSession() {
+		bound.sessionExpiryMs = max(1, grant.SessionExpiryMs)
+	}
+	if grant != nil && e.pool.IsOutdatedAnswer(grant.Index) {
+		e.checks.Defer(&bound.own)
+	}
+	return nil
+}
+
+// Unbind handles a host's Unbind.
+func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
+	bound := host.terminators.Get(ids.Binding(request.Binding))
+	switch {
+	case bound == nil:
+	case request.IsFinished:
+		e.removeTerminator(now, bound)
+	default:
+		e.takeOffline(now, bound)
+	}
+}
+
+// Detach removes the terminators of a connection that has ended.
+func (e *Egress) Detach(now clock.Instant, host *Host) {
+	for _, bound := range host.terminators.CloneValues() {
+		e.removeTerminator(now, bound)
+	}
+}
+
+func (e *Egress) takeOffline(now clock.Instant, bound *terminator) {
+	if bound.presence.Online {
+		bound.presence = bound.presence.CloneVT()
+		bound.presence.Online = false
+		e.queuePresence(now, bound.presence)
+	}
+}
+
+func (e *Egress) detachTerminator(bound *terminator) {
+	bound.host.terminators.Delete(bound.own.binding)
+	if bound.host.terminators.Len() == 0 {
+		e.hosts.Delete(bound.host)
+	}
+}
+
+// removeTerminator leaves the accesses to the sweep, so that its cost does not grow with them.
+func (e *Egress) removeTerminator(now clock.Instant, bound *terminator) {
+	e.takeOffline(now, bound)
+	e.detachTerminator(bound)
+	e.terminators.Delete(bound.own.binding)
+	e.checks.Remove(&bound.own)
+	keyPrefix := token.KeyPrefix(bound.presence.HostKey)
+	if e.bindCounts[keyPrefix]--; e.bindCounts[keyPrefix] == 0 {
+		delete(e.bindCounts, keyPrefix)
+	}
+}
+
+// withdrawTerminator removes a terminator that is no longer allowed. Its streams
+// end too, unless the host has only lost the use of this router.
+func (e *Egress) withdrawTerminator(now clock.Instant, bound *terminator, reason *apiv1.Error) {
+	if reason.Reason != apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN {
+		for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.terminator == bound }) {
+			e.denyAccess(now, entry, reason)
+		}
+	}
+	bound.host.conn.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Unbound{
+		Unbound: &wirev1.Unbind{Binding: bound.presence.Binding, Error: reason},
+	}})
+	e.removeTerminator(now, bound)
+}
+
+// enforceSessions withdraws the terminators of staff who have no session although they could log in.
+func (e *Egress) enforceSessions(now clock.Instant) {
+	if e.terminators.Len() == 0 || !e.pool.IsSessionRequired(now) {
+		return
+	}
+	nowMs := e.pool.ClusterTimeMs()
+	for _, bound := range e.terminators.Select(func(bound *terminator) bool { return bound.sessionExpiryMs != 0 && nowMs >= bound.sessionExpiryMs }) {
+		reason := apierror.New(apierror.Unauthenticated, "the staff host's session expired").WithIndex(math.MaxUint64)
+		e.withdrawTerminator(now, bound, apierror.ToProto(reason))
+	}
+}
+
+func (e *Egress) queuePresence(now clock.Instant, presence *wirev1.Presence) {
+	e.unreported = append(e.unreported, presence)
+	e.Timers.ScheduleBy(&e.presenceTimer, now)
+}
+
+func (e *Egress) reportChanges(clock.Instant) {
+	for batch := range slices.Chunk(e.unreported, maxPresenceBatchSize) {
+		e.pool.Broadcast(protocol.FlagUrgent, newPresenceMessage(false, batch))
+	}
+	e.unreported = nil
+}
+
+// ReportPresence sends every online terminator to a controller that has just connected.
+func (e *Egress) ReportPresence(session *controllers.Session) {
+	var online []*wirev1.Presence
+	for _, bound := range e.terminators.Values() {
+		if bound.presence.Online {
+			online = append(online, bound.presence)
+		}
+	}
+	size := min(len(online), maxPresenceBatchSize)
+	session.Send(protocol.FlagUrgent, newPresenceMessage(true, online[:size]))
+	for batch := range slices.Chunk(online[size:], maxPresenceBatchSize) {
+		session.Send(protocol.FlagUrgent, newPresenceMessage(false, batch))
+	}
+}
+
+func newPresenceMessage(isFull bool, terminators []*wirev1.Presence) *wirev1.RouterMessage {
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: isFull, Terminators: terminators}}}
+}

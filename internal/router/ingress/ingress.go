@@ -1,0 +1,148 @@
+// Package ingress holds the circuits that start at a router, and the sessions,
+// tickets and routes with which it opens them without waiting for a controller.
+// It is sans-I/O.
+package ingress
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/link"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// sweepInterval is the time between two scans for expired circuits and cache entries.
+const sweepInterval = 5 * time.Second
+
+// Options configures an Ingress.
+type Options struct {
+	Pool  *controllers.Pool
+	Links *link.Table
+	// DisableCache makes every open ask a controller.
+	DisableCache bool
+	// Observer may be nil.
+	Observer Observer
+}
+
+// Stats counts what an Ingress holds and has done.
+type Stats struct {
+	CircuitCount, TicketCount int
+	// CacheHitCount and CacheMissCount count opens by whether they waited for a controller.
+	CacheHitCount, CacheMissCount uint64
+}
+
+// Ingress is the ingress side of one start of a router.
+type Ingress struct {
+	*machine.Environment
+	pool          *controllers.Pool
+	links         *link.Table
+	isCacheOff    bool
+	observer      Observer
+	hitCount      uint64
+	missCount     uint64
+	lastSequence  uint64
+	lastRequestID uint64
+
+	clients           ordered.Map[*Client, *Client]
+	clientsByIdentity map[ids.Identity]*identityState
+	circuits          ordered.Map[uint64, *circuit]
+	ownership         ownership
+
+	serviceSets    ordered.Map[string, *serviceSet]
+	services       ordered.Map[ids.Service, *service]
+	servicesByName map[string]*service
+	listeners      map[ids.Binding]*listener
+	routeEntries   ordered.Map[routeKey, *routeEntry]
+	// avoidedHops and avoidedRouters are the hints for the next RouteRequest.
+	avoidedHops    ordered.Map[protocol.Hop, *wirev1.Link]
+	avoidedRouters ordered.Map[ids.Router, uint32]
+
+	sessionChecks   *controllers.Batcher[*Client]
+	ticketRefreshes *controllers.Batcher[*service]
+	routeRefreshes  *controllers.Batcher[*routeEntry]
+	// wasAvailable is the pool's IsAvailable at the last HandleAvailability.
+	wasAvailable bool
+	// header and scratch are reused so that a frame costs no allocation.
+	header  protocol.Header
+	scratch [protocol.MaxHeaderSize]byte
+}
+
+// New returns an Ingress with no clients.
+func New(now clock.Instant, environment *machine.Environment, options Options) *Ingress {
+	t := &Ingress{
+		Environment: environment, pool: options.Pool, links: options.Links, isCacheOff: options.DisableCache, observer: options.Observer,
+		clientsByIdentity: map[ids.Identity]*identityState{}, servicesByName: map[string]*service{}, listeners: map[ids.Binding]*listener{},
+	}
+	if t.observer == nil {
+		t.observer = func(Event) {}
+	}
+	t.ownership.timer.Fire = t.sendReports
+	t.ownership.backoff = liveness.Backoff{Min: protocol.ReportInterval, Max: protocol.CloseTimeout}
+	t.sessionChecks = t.newSessionBatcher()
+	t.ticketRefreshes = t.newTicketBatcher()
+	t.routeRefreshes = t.newRouteBatcher()
+	t.RunPeriodically(now, sweepInterval, t.sweep)
+	return t
+}
+
+// Stats returns the current counts.
+func (t *Ingress) Stats() Stats {
+	return Stats{CircuitCount: t.circuits.Len(), TicketCount: t.services.Len(), CacheHitCount: t.hitCount, CacheMissCount: t.missCount}
+}
+
+func (t *Ingress) sweep(now clock.Instant) {
+	for _, expired := range t.circuits.Select(func(c *circuit) bool { return now.Sub(c.confirmedAt) >= protocol.AuditTimeout }) {
+		t.abortCircuit(now, expired, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
+	}
+	t.sweepCache(now)
+}
+
+// HandleAvailability moves the circuits to a fit owner. After a time with no
+// controller it also refreshes every ticket, since news of hosts was missed.
+func (t *Ingress) HandleAvailability(now clock.Instant) {
+	t.superviseOwner(now)
+	isAvailable := t.pool.IsAvailable()
+	if isAvailable && !t.wasAvailable {
+		for _, cached := range t.services.Values() {
+			t.ticketRefreshes.Add(cached, now.Add(t.DrawDuration(0, sweepInterval)))
+		}
+	}
+	t.wasAvailable = isAvailable
+}
+
+// HandleChanges asks again for every cached answer that changes names.
+func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
+	t.recheckSessions(now, changes)
+	t.recheckTickets(now, changes)
+	t.recheckRoutes(now, changes)
+}
+
+// HandleBlock closes the circuits that identity has dialed or hosts.
+func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
+	for _, blocked := range t.circuits.Select(func(c *circuit) bool { return c.client.identity == identity || c.listener.host == identity }) {
+		t.abortCircuit(now, blocked, newBlockedError(identity))
+	}
+}
+
+// HandleRemoval voids every ticket, after the cluster has removed this router.
+func (t *Ingress) HandleRemoval() {
+	for _, cached := range t.services.Values() {
+		cached.expiryMs = 0
+	}
+}
+
+func newError(code apierror.Code, format string, arguments ...any) *apiv1.Error {
+	return apierror.ToProto(apierror.New(code, format, arguments...))
+}
+
+func newBlockedError(identity ids.Identity) *apiv1.Error {
+	return newError(apierror.PermissionDenied, "identity_id=%d is blocked", identity)
+}

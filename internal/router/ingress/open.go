@@ -1,0 +1,244 @@
+package ingress
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxWaitingSize bounds the segments of one connection's opens that wait for a controller.
+	maxWaitingSize = 8 << 20
+	// maxResumedBindingCount bounds Client.resumedBindings.
+	maxResumedBindingCount = 1 << 14
+)
+
+// dialKey names a service by name or else by ID, and a listener that its ticket must list, or 0.
+type dialKey struct {
+	name    string
+	service ids.Service
+	binding ids.Binding
+}
+
+// dial is one DialRequest. Each waiter gets its reply, which may be an error.
+type dial struct {
+	token   string
+	waiters []controllers.ReplyHandler
+}
+
+// waitingOpen is an open that missed the cache.
+type waitingOpen struct {
+	flags   protocol.Flags
+	header  protocol.ChannelHeader
+	segment []byte
+}
+
+// findUsableTicket returns cached if client may open circuits with it without asking a controller, or nil.
+func (t *Ingress) findUsableTicket(client *Client, cached *service) *service {
+	if cached == nil || !client.session.allowsService(cached.id) || t.pool.IsBlocked(client.identity) {
+		return nil
+	}
+	nowMs := t.pool.ClusterTimeMs()
+	if nowMs == 0 || nowMs >= min(cached.expiryMs, client.session.confirmedUntilMs, client.session.expiryMs) {
+		return nil
+	}
+	return cached
+}
+
+// Resolve answers a device's Resolve through reply.
+func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
+	binding := ids.Binding(request.Binding)
+	if binding != 0 {
+		if client.resumedBindings == nil || len(client.resumedBindings) >= maxResumedBindingCount {
+			client.resumedBindings = map[ids.Binding]struct{}{}
+		}
+		client.resumedBindings[binding] = struct{}{}
+	}
+	client.session.minIndex = max(client.session.minIndex, request.MinIndex)
+	cached := t.findUsableTicket(client, t.servicesByName[request.Service])
+	if cached != nil && !request.SkipCache && !t.isCacheOff && t.canOffer(now, cached, binding) {
+		reply(t.newOffer(now, client, cached), nil)
+		return
+	}
+	t.dialController(now, client, dialKey{name: request.Service, binding: binding}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+		granted := t.services.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
+		if granted == nil {
+			reply(nil, readDialError(answer))
+			return
+		}
+		client.session.resolvedService = granted.id
+		client.session.resolvedAt = now
+		offer := t.newOffer(now, client, granted)
+		offer.Grant = answer.GetDial().Grant
+		reply(offer, nil)
+	})
+}
+
+// canOffer reports whether the ticket has the listener with binding, or else one that answers. A cache never denies.
+func (t *Ingress) canOffer(now clock.Instant, cached *service, binding ids.Binding) bool {
+	if binding != 0 {
+		return t.findListener(cached, binding) != nil
+	}
+	return t.findBestRank(now, cached) < unusableRank
+}
+
+func (t *Ingress) newOffer(now clock.Instant, client *Client, cached *service) *wirev1.Offer {
+	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, client.session.index)}
+	for _, offered := range cached.listeners {
+		entry := &wirev1.OfferedListener{
+			Binding: uint64(offered.binding), Statement: offered.statement, Rank: t.rankListener(now, offered), Weight: offered.weight,
+			RoundTripUs: uint32(offered.routes.findLongestRoundTrip().Microseconds()),
+		}
+		if entry.Rank == unusableRank {
+			entry.Weight = 0
+		}
+		offer.Listeners = append(offer.Listeners, entry)
+	}
+	return offer
+}
+
+func readDialError(answer *wirev1.ControllerMessage) *apiv1.Error {
+	if failure := answer.GetError(); failure != nil {
+		return failure
+	}
+	return newError(apierror.Internal, "the controller's answer to a dial has no ticket")
+}
+
+func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
+	if refusal := client.checkOpenLimits(len(segment)); refusal != nil {
+		client.sendClose(header.Channel, refusal, true)
+		return
+	}
+	key := dialKey{service: header.Service}
+	if _, isResumed := client.resumedBindings[header.Binding]; isResumed {
+		key.binding = header.Binding
+	}
+	cached := t.findUsableTicket(client, t.services.Get(header.Service))
+	isListed := cached != nil && (key.binding == 0 || t.findListener(cached, key.binding) != nil)
+	if isListed && (!t.isCacheOff || client.session.takeResolved(now, header.Service)) {
+		t.hitCount++
+		t.openCircuit(now, client, cached, flags, header, segment)
+		return
+	}
+	t.missCount++
+	channel := header.Channel
+	client.addWaitingOpen(&waitingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)})
+	t.dialController(now, client, key, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+		open := client.takeWaitingOpen(channel)
+		granted := t.services.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
+		switch {
+		case open == nil:
+		case granted == nil:
+			client.sendClose(channel, readDialError(answer), true)
+		default:
+			t.openCircuit(now, client, granted, open.flags, &open.header, open.segment)
+		}
+	})
+}
+
+func (c *Client) checkOpenLimits(size int) *apiv1.Error {
+	switch count := c.shared.channelCounts[c.keyPrefix]; {
+	case size > protocol.MaxOpenSize:
+		return newError(apierror.InvalidArgument, "the open is too large: size=%d limit=%d", size, protocol.MaxOpenSize)
+	case count >= MaxCircuitCount || c.waitingSize+size > maxWaitingSize:
+		return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: time.Second, Message: fmt.Sprintf(
+			"the identity is over its budget at this router: circuit_count=%d limit=%d, waiting_size=%d limit=%d",
+			count, MaxCircuitCount, c.waitingSize, maxWaitingSize)})
+	}
+	return nil
+}
+
+func (c *Client) addWaitingOpen(open *waitingOpen) {
+	if c.waitingOpens == nil {
+		c.waitingOpens = map[uint64]*waitingOpen{}
+	}
+	c.waitingOpens[open.header.Channel] = open
+	c.waitingSize += len(open.segment)
+	c.shared.channelCounts[c.keyPrefix]++
+}
+
+// takeWaitingOpen removes and returns the open of channel, or nil.
+func (c *Client) takeWaitingOpen(channel uint64) *waitingOpen {
+	open := c.waitingOpens[channel]
+	if open != nil {
+		delete(c.waitingOpens, channel)
+		c.waitingSize -= len(open.segment)
+		c.shared.channelCounts[c.keyPrefix]--
+	}
+	if len(c.waitingOpens) == 0 {
+		c.waitingOpens = nil
+	}
+	return open
+}
+
+// dialController asks for a ticket, and caches the answer before it calls finish.
+// The misses of one connection for one key and token share a request.
+func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey, finish controllers.ReplyHandler) {
+	if pending := client.dials[key]; pending != nil && pending.token == client.session.token {
+		pending.waiters = append(pending.waiters, finish)
+		return
+	}
+	if refusal := client.spendRequest(now); refusal != nil {
+		finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
+		return
+	}
+	started := &dial{token: client.session.token, waiters: []controllers.ReplyHandler{finish}}
+	if client.dials == nil {
+		client.dials = map[dialKey]*dial{}
+	}
+	client.dials[key] = started
+	minIndex := max(client.session.minIndex, client.session.index)
+	t.pool.Call(now, controllers.Call{
+		Need: controllers.NeedDial, MinIndex: minIndex, Identity: client.identity,
+		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{
+			Device: client.device, Token: started.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding), MinIndex: minIndex,
+		}}},
+		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
+			if client.dials[key] == started {
+				delete(client.dials, key)
+			}
+			if len(client.dials) == 0 {
+				client.dials = nil
+			}
+			if client.isDetached {
+				return
+			}
+			if reply := answer.GetDial(); reply.GetTicket() != nil {
+				t.storeTicket(now, reply.Index, reply.Ticket, reply.Routes)
+				t.storeConfirmation(now, client, reply.Index, reply.Confirmation)
+				client.session.allowService(ids.Service(reply.Ticket.ServiceId))
+			}
+			for _, waiter := range started.waiters {
+				waiter(now, answer)
+			}
+		},
+	})
+}
+
+// openCircuit opens a circuit that policy allows, unless the device should choose another listener.
+func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *service, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
+	target := t.findListener(granted, header.Binding)
+	_, isResumed := client.resumedBindings[header.Binding]
+	var refusal *apiv1.Error
+	switch {
+	case t.pool.IsBlocked(client.identity):
+		refusal = newBlockedError(client.identity)
+	case target == nil:
+		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", header.Binding, granted.name)
+	case !isResumed && (target.weight == 0 || t.rankListener(now, target) > t.findBestRank(now, granted)):
+		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, header.Binding)
+	}
+	if refusal != nil {
+		client.sendClose(header.Channel, refusal, true)
+		return
+	}
+	t.sendForward(now, t.addCircuit(now, client, target, header.Channel), flags, header, segment)
+}

@@ -1,0 +1,264 @@
+package ingress
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	maxRouteBatchSize = 256
+	// downTime is how long evidence of a failure keeps segments off a route that delivers nothing.
+	downTime = 3 * time.Second
+	// suspicionMargin is how long beyond its round trip a route may leave an endpoint's test unanswered.
+	suspicionMargin = 500 * time.Millisecond
+)
+
+// routeKey is a listener's egresses, ascending. The second may be 0.
+type routeKey [2]ids.Router
+
+type route struct {
+	// path has length 0 if the route does not exist.
+	path      protocol.Path
+	roundTrip time.Duration
+	// receivedAt is when a frame last arrived on the route.
+	receivedAt clock.Instant
+	// suspectedAt is when an endpoint began to repair on the other route, with nothing received here since, or 0.
+	suspectedAt clock.Instant
+	// downUntil is when the route is used again although nothing has arrived on it.
+	downUntil clock.Instant
+}
+
+func (r *route) isUsable(now clock.Instant) bool { return r.path.Len() > 0 && now >= r.downUntil }
+
+// routeEntry is shared by all listeners with the same egresses, and so by their circuits.
+type routeEntry struct {
+	key    routeKey
+	routes [2]route
+	// userCount is the number of listeners that refer to the entry.
+	userCount int
+	// timer judges a suspected route.
+	timer clock.Timer
+	// requestedAt is when a replacement was last asked for.
+	requestedAt clock.Instant
+}
+
+func (e *routeEntry) findLongestRoundTrip() time.Duration {
+	return max(e.routes[0].roundTrip, e.routes[1].roundTrip)
+}
+
+// findPath returns the index of the route with path, or -1.
+func (e *routeEntry) findPath(path protocol.Path) int {
+	return slices.IndexFunc(e.routes[:], func(candidate route) bool { return candidate.path == path })
+}
+
+// selectRoute returns the index of the route that stands in for preferred, which may not exist.
+func (e *routeEntry) selectRoute(now clock.Instant, preferred int) int {
+	other := 1 - preferred
+	if e.routes[preferred].path.Len() == 0 || !e.routes[preferred].isUsable(now) && e.routes[other].isUsable(now) {
+		return other
+	}
+	return preferred
+}
+
+// isComplete reports whether the entry has as many routes and egresses as its key allows.
+func (e *routeEntry) isComplete() bool {
+	first, second := e.routes[0].path, e.routes[1].path
+	if first.Len() == 0 || second.Len() == 0 {
+		return e.key[1] == 0 && first.Len()+second.Len() == 1
+	}
+	return e.key[1] == 0 || first.Destination() != second.Destination()
+}
+
+func (t *Ingress) acquireRoutes(key routeKey) *routeEntry {
+	entry := t.routeEntries.Get(key)
+	if entry == nil {
+		entry = &routeEntry{key: key, requestedAt: -clock.Instant(downTime)}
+		entry.timer.Fire = func(now clock.Instant) { t.judgeSuspects(now, entry) }
+		t.routeEntries.Set(key, entry)
+	}
+	entry.userCount++
+	return entry
+}
+
+func (t *Ingress) releaseRoutes(entry *routeEntry) {
+	if entry.userCount--; entry.userCount == 0 {
+		t.routeEntries.Delete(entry.key)
+		t.routeRefreshes.Remove(entry)
+		t.Timers.Cancel(&entry.timer)
+	}
+}
+
+// storeRoutes applies a controller's entries. Those that come with a ticket replace only an entry that lacks a working route.
+func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, wasRequested bool) {
+	for _, received := range entries {
+		entry := t.routeEntries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
+		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil)) {
+			t.replaceRoutes(now, entry, received.Routes)
+		}
+	}
+}
+
+// replaceRoutes keeps each route that stays at its index, so that its circuits notice nothing.
+func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received []*wirev1.Route) {
+	var added []route
+	var isKept [2]bool
+	for _, candidate := range received[:min(len(received), len(entry.routes))] {
+		path, err := protocol.NewPath(candidate.Routers...)
+		if err != nil || path.Source() != t.Self {
+			continue
+		}
+		if index := entry.findPath(path); index >= 0 {
+			isKept[index] = true
+		} else {
+			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond})
+		}
+	}
+	// Failed routes are replaced first. One that the controller omits stays if nothing
+	// replaces it: that controller may see less of the network than this router reaches.
+	for _, wantsFailed := range []bool{true, false} {
+		for index := range entry.routes {
+			if !isKept[index] && len(added) > 0 && (!wantsFailed || !entry.routes[index].isUsable(now)) {
+				entry.routes[index] = added[0]
+				isKept[index] = true
+				added = added[1:]
+			}
+		}
+	}
+}
+
+func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
+	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
+		MaxSize: maxRouteBatchSize,
+		IsLive:  func(entry *routeEntry) bool { return entry.userCount > 0 },
+		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
+			request := &wirev1.RouteRequest{AvoidLinks: t.avoidedHops.CloneValues(), AvoidRouters: t.avoidedRouters.CloneValues()}
+			for _, entry := range entries {
+				request.Keys = append(request.Keys, &wirev1.RouteKey{First: uint32(entry.key[0]), Second: uint32(entry.key[1])})
+			}
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: request}}
+		},
+		HandleReply: func(now clock.Instant, _ []*routeEntry, message *wirev1.ControllerMessage) uint64 {
+			if message.GetRoutes() == nil {
+				return 0
+			}
+			t.storeRoutes(now, message.GetRoutes().Routes, true)
+			// A route grants nothing, so no revocation outdates it.
+			return math.MaxUint64
+		},
+	})
+}
+
+// failRoute keeps segments off a route, and asks for a replacement at most once a heartbeat.
+func (t *Ingress) failRoute(now clock.Instant, entry *routeEntry, index int) {
+	entry.routes[index].downUntil = now.Add(downTime)
+	entry.routes[index].suspectedAt = 0
+	if entry.requestedAt <= now {
+		entry.requestedAt = max(now, entry.requestedAt.Add(protocol.HeartbeatInterval))
+		t.routeRefreshes.Add(entry, entry.requestedAt)
+	}
+}
+
+// failRoutesWhere fails every route whose path matches.
+func (t *Ingress) failRoutesWhere(now clock.Instant, isFailed func(protocol.Path) bool) {
+	for _, entry := range t.routeEntries.Values() {
+		for index := range entry.routes {
+			if path := entry.routes[index].path; path.Len() > 1 && isFailed(path) {
+				t.failRoute(now, entry, index)
+			}
+		}
+	}
+}
+
+// failHop fails the routes over hop. Later evidence of the same failure costs no scan while the hint lasts.
+func (t *Ingress) failHop(now clock.Instant, hop protocol.Hop) {
+	if t.avoidedHops.Has(hop) {
+		return
+	}
+	addHint(t.Environment, now, &t.avoidedHops, hop, &wirev1.Link{From: uint32(hop.From), To: uint32(hop.To)})
+	t.failRoutesWhere(now, func(path protocol.Path) bool {
+		return path.Contains(hop) || path.Contains(protocol.Hop{From: hop.To, To: hop.From})
+	})
+}
+
+// addHint adds an entry that deletes itself after downTime.
+func addHint[Key comparable, Value any](environment *machine.Environment, now clock.Instant, hints *ordered.Map[Key, Value], key Key, value Value) {
+	const maxHintCount = 64
+	if !hints.Has(key) && hints.Len() < maxHintCount {
+		hints.Set(key, value)
+		environment.Timers.Schedule(&clock.Timer{Fire: func(clock.Instant) { hints.Delete(key) }}, now.Add(downTime))
+	}
+}
+
+// HandleLinkState handles a change of one of this router's own links.
+func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
+	hop := protocol.Hop{From: t.Self, To: ids.Router(state.PeerId)}
+	if state.Up {
+		t.avoidedHops.Delete(hop)
+	} else {
+		t.failHop(now, hop)
+	}
+}
+
+func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
+	if len(changes.AvoidedRouters) > 0 || len(changes.LostLinks) > 0 {
+		isLost := map[protocol.Hop]bool{}
+		for _, lost := range changes.LostLinks {
+			isLost[protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}] = true
+			isLost[protocol.Hop{From: ids.Router(lost.To), To: ids.Router(lost.From)}] = true
+		}
+		t.failRoutesWhere(now, func(path protocol.Path) bool {
+			for index := 1; index < path.Len(); index++ {
+				isAvoided := index < path.Len()-1 && slices.Contains(changes.AvoidedRouters, uint32(path.At(index)))
+				if isAvoided || isLost[protocol.Hop{From: path.At(index - 1), To: path.At(index)}] {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	if changes.HasNewLinks {
+		for _, entry := range t.routeEntries.Values() {
+			if !entry.isComplete() || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {
+				t.routeRefreshes.Add(entry, now)
+			}
+		}
+	}
+}
+
+// suspectRoute starts to time a route that an endpoint is testing. It finds a
+// router that keeps its links up and withholds frames.
+func (t *Ingress) suspectRoute(now clock.Instant, entry *routeEntry, index int) {
+	suspect := &entry.routes[index]
+	if suspect.isUsable(now) && suspect.suspectedAt == 0 && now.Sub(suspect.receivedAt) > suspect.roundTrip {
+		suspect.suspectedAt = now
+		t.Timers.ScheduleBy(&entry.timer, now.Add(suspect.roundTrip+suspicionMargin))
+	}
+}
+
+// judgeSuspects fails a route that stayed silent while the other delivered. If both are silent the listener is the likely cause.
+func (t *Ingress) judgeSuspects(now clock.Instant, entry *routeEntry) {
+	for index := range entry.routes {
+		suspect := &entry.routes[index]
+		switch deadline := suspect.suspectedAt.Add(suspect.roundTrip + suspicionMargin); {
+		case suspect.suspectedAt == 0:
+		case now < deadline:
+			t.Timers.ScheduleBy(&entry.timer, deadline)
+		case entry.routes[1-index].receivedAt < suspect.suspectedAt:
+			suspect.suspectedAt = 0
+		default:
+			for hop := 1; hop < suspect.path.Len()-1; hop++ {
+				addHint(t.Environment, now, &t.avoidedRouters, suspect.path.At(hop), uint32(suspect.path.At(hop)))
+			}
+			t.failRoute(now, entry, index)
+		}
+	}
+}

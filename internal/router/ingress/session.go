@@ -1,0 +1,224 @@
+package ingress
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const maxSessionBatchSize = 256
+
+// serviceSet is a sorted list of services, shared by the sessions that may dial exactly those.
+type serviceSet struct {
+	key        string
+	serviceIDs []uint32
+	// usedAt is when the set was added, or a sweep last found it in a session.
+	usedAt clock.Instant
+}
+
+// session is what controllers have confirmed about one connection. Times in ms are cluster time.
+type session struct {
+	token string
+	// hasNewToken says that no controller has seen token on this connection.
+	hasNewToken bool
+	// expiryMs is when the last confirmed token expires, and confirmedUntilMs the confirming controller's limit.
+	expiryMs, confirmedUntilMs int64
+	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
+	index, minIndex uint64
+	// services is nil while the session is unconfirmed. extraServices holds
+	// services that a dial has allowed, and that the confirmation had no room for.
+	services      *serviceSet
+	extraServices map[ids.Service]struct{}
+	// isRequired says that the identity is staff.
+	isRequired bool
+	// timer enforces the session's expiry on open circuits.
+	timer clock.Timer
+	// resolvedService was granted by a controller at resolvedAt, and no open has used that yet.
+	resolvedService ids.Service
+	resolvedAt      clock.Instant
+}
+
+func (s *session) allowsService(service ids.Service) bool {
+	if s.services == nil {
+		return false
+	}
+	_, isListed := slices.BinarySearch(s.services.serviceIDs, uint32(service))
+	_, isExtra := s.extraServices[service]
+	return isListed || isExtra
+}
+
+func (s *session) allowService(service ids.Service) {
+	if s.services == nil || s.allowsService(service) {
+		return
+	}
+	if s.extraServices == nil {
+		s.extraServices = map[ids.Service]struct{}{}
+	}
+	s.extraServices[service] = struct{}{}
+}
+
+// takeResolved lets one open use the answer to the Resolve before it, when the cache is off.
+func (s *session) takeResolved(now clock.Instant, service ids.Service) bool {
+	isFresh := s.resolvedService == service && now.Sub(s.resolvedAt) < protocol.HeartbeatInterval
+	s.resolvedService = 0
+	return isFresh
+}
+
+// SessionExpiryMs returns when the connection's confirmed token expires, in cluster time, or 0.
+func (c *Client) SessionExpiryMs() int64 { return c.session.expiryMs }
+
+// Present makes sessionToken the connection's token, and has a controller confirm it.
+func (t *Ingress) Present(now clock.Instant, client *Client, sessionToken string) {
+	if sessionToken == client.session.token {
+		return
+	}
+	client.session.token = sessionToken
+	client.session.hasNewToken = true
+	if client.spendRequest(now) == nil {
+		// A dial that follows at once confirms the session too.
+		t.sessionChecks.Add(client, now.Add(protocol.ReportInterval/4))
+	}
+}
+
+// HandleLogin adopts the token and the confirmation of a login that the router relayed.
+func (t *Ingress) HandleLogin(now clock.Instant, client *Client, reply *wirev1.LoginReply) {
+	client.session.token = reply.Token
+	t.storeConfirmation(now, client, reply.Index, reply.Confirmation)
+}
+
+func (t *Ingress) storeConfirmation(now clock.Instant, client *Client, index uint64, confirmation *wirev1.Confirmation) {
+	if client.isDetached || confirmation == nil {
+		return
+	}
+	session := &client.session
+	if confirmation.SessionExpiryMs > session.expiryMs {
+		session.expiryMs = confirmation.SessionExpiryMs
+		session.hasNewToken = false
+		t.Timers.Schedule(&session.timer, now.Add(time.Duration(session.expiryMs-t.pool.ClusterTimeMs())*time.Millisecond))
+	}
+	if index != session.index {
+		session.extraServices = nil
+	}
+	session.index = index
+	session.confirmedUntilMs = confirmation.ExpiryMs
+	session.isRequired = confirmation.RequiresSession
+	session.services = t.internServices(now, confirmation.ServiceIds)
+	if t.pool.IsOutdatedAnswer(index) {
+		t.sessionChecks.Defer(client)
+	} else if !session.hasNewToken {
+		t.sessionChecks.Remove(client)
+	}
+}
+
+// internServices returns the shared set for serviceIDs, and prefetches the tickets of a new one.
+func (t *Ingress) internServices(now clock.Instant, serviceIDs []uint32) *serviceSet {
+	key := make([]byte, 0, 4*len(serviceIDs))
+	for _, id := range serviceIDs {
+		key = binary.BigEndian.AppendUint32(key, id)
+	}
+	set := t.serviceSets.Get(string(key))
+	if set == nil {
+		set = &serviceSet{key: string(key), serviceIDs: serviceIDs, usedAt: now}
+		t.serviceSets.Set(set.key, set)
+		t.retainServices(now, set)
+	}
+	return set
+}
+
+func (t *Ingress) newSessionBatcher() *controllers.Batcher[*Client] {
+	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*Client]{
+		Need: controllers.NeedDial, MaxSize: maxSessionBatchSize,
+		IsLive: func(client *Client) bool {
+			return !client.isDetached && (client.session.hasNewToken || client.session.services != nil)
+		},
+		NewRequest: func(clients []*Client) *wirev1.RouterMessage {
+			request := new(wirev1.ConfirmRequest)
+			for _, client := range clients {
+				check := &wirev1.SessionCheck{Device: client.device, MinIndex: client.session.index}
+				if client.session.hasNewToken {
+					check.Token = client.session.token
+				}
+				request.Sessions = append(request.Sessions, check)
+			}
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: request}}
+		},
+		HandleReply: t.handleConfirmReply,
+	})
+}
+
+func (t *Ingress) handleConfirmReply(now clock.Instant, clients []*Client, message *wirev1.ControllerMessage) uint64 {
+	reply := message.GetConfirm()
+	if len(reply.GetSessions()) != len(clients) {
+		return 0
+	}
+	for index, verdict := range reply.Sessions {
+		client := clients[index]
+		switch {
+		case verdict.Confirmation != nil:
+			t.storeConfirmation(now, client, reply.Index, verdict.Confirmation)
+		case apierror.Code(verdict.Error.GetCode()) == apierror.StaleReplica:
+			t.sessionChecks.Defer(client)
+		default:
+			// The next open asks a controller, which denies it or confirms the session again.
+			client.session.services = nil
+			client.session.hasNewToken = false
+		}
+	}
+	return reply.Index
+}
+
+func (t *Ingress) recheckSessions(now clock.Instant, changes *wirev1.Changes) {
+	recheck := func(client *Client) {
+		if client.session.index < changes.RevocationIndex || changes.RevocationIndex == 0 {
+			t.sessionChecks.Add(client, now)
+		}
+	}
+	for _, identity := range changes.Identities {
+		if shared := t.clientsByIdentity[ids.Identity(identity)]; shared != nil {
+			for _, client := range shared.clients {
+				recheck(client)
+			}
+		}
+	}
+	affectsAll := changes.Everything || slices.Contains(changes.Routers, uint32(t.Self))
+	if !affectsAll && len(changes.Services) == 0 {
+		return
+	}
+	isSetAffected := map[*serviceSet]bool{}
+	for _, client := range t.clients.Values() {
+		isAffected, isKnown := isSetAffected[client.session.services]
+		if !isKnown || client.session.extraServices != nil {
+			isAffected = slices.ContainsFunc(changes.Services, func(id uint32) bool { return client.session.allowsService(ids.Service(id)) })
+		}
+		if client.session.extraServices == nil {
+			isSetAffected[client.session.services] = isAffected
+		}
+		if affectsAll || isAffected {
+			recheck(client)
+		}
+	}
+}
+
+// enforceSessionExpiry is the session's timer. It repeats while the session is
+// expired, since a service's setting and the controllers' leases may change.
+func (t *Ingress) enforceSessionExpiry(now clock.Instant, client *Client) {
+	session := &client.session
+	if remaining := time.Duration(session.expiryMs-t.pool.ClusterTimeMs()) * time.Millisecond; remaining > 0 {
+		t.Timers.Schedule(&session.timer, now.Add(remaining))
+		return
+	}
+	losesAll := session.isRequired && t.pool.IsSessionRequired(now)
+	for _, expired := range client.circuits.Select(func(c *circuit) bool { return losesAll || c.listener.service.closesOnSessionExpiry }) {
+		t.abortCircuit(now, expired, newError(apierror.Unauthenticated, "the session expired, and service %q or the identity requires one", expired.listener.service.name))
+	}
+	if client.circuits.Len() > 0 {
+		t.Timers.Schedule(&session.timer, now.Add(protocol.HeartbeatInterval))
+	}
+}

@@ -1,0 +1,229 @@
+// Package link keeps a router's links to its neighbors, detects their failure
+// and forwards source-routed frames. It is sans-I/O, and keeps nothing for a circuit.
+package link
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Handler is the rest of the router.
+type Handler interface {
+	// HandleFrame receives a frame whose path ends at this router. It must not retain its arguments.
+	HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte)
+	// HandleLinkState is called when a link goes up or down, or its round trip changes.
+	HandleLinkState(now clock.Instant, state *wirev1.LinkState)
+}
+
+// localFrame is a frame whose path is this router alone.
+type localFrame struct {
+	flags   protocol.Flags
+	encoded []byte
+}
+
+// Table owns a router's links.
+type Table struct {
+	*machine.Environment
+	handler Handler
+	// isTransit and peers are from the router's configuration.
+	isTransit      bool
+	peers          map[ids.Router]*wirev1.LinkPeer
+	links          ordered.Map[ids.Router, *Link]
+	forwardedCount uint64
+	// localFrames waits for DeliverLocalFrames, so that Send never calls the handler.
+	// Entries beyond its length keep their buffers for reuse.
+	localFrames []localFrame
+	// received and scratch are reused so that a frame costs no allocation.
+	received protocol.Header
+	scratch  [protocol.MaxHeaderSize]byte
+}
+
+// NewTable returns a Table with no peers.
+func NewTable(environment *machine.Environment, handler Handler) *Table {
+	return &Table{Environment: environment, handler: handler}
+}
+
+// Configure replaces the set of peers, and closes the links that it no longer allows.
+func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
+	previous := t.peers
+	t.isTransit = config.GetTransit()
+	t.peers = map[ids.Router]*wirev1.LinkPeer{}
+	for _, peer := range config.GetPeers() {
+		t.peers[ids.Router(peer.Id)] = peer
+	}
+	for _, link := range t.links.CloneValues() {
+		if !bytes.Equal(t.peers[link.peer].GetPublicKey(), previous[link.peer].GetPublicKey()) {
+			t.Remove(now, link)
+		}
+	}
+}
+
+// Add starts a link over conn, whose other end has proved publicKey. It replaces an earlier link to peer.
+func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn protocol.Conn) (*Link, error) {
+	configured := t.peers[peer]
+	if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
+		return nil, fmt.Errorf("router_id=%d with this key is not a configured neighbor", peer)
+	}
+	if previous := t.links.Get(peer); previous != nil {
+		t.Remove(now, previous)
+	}
+	timers := &edgeTimers
+	if t.isTransit && configured.Transit {
+		timers = &meshTimers
+	}
+	added := &Link{table: t, peer: peer, conn: conn, detector: liveness.NewDetector(timers, now)}
+	added.timer.Fire = added.checkLiveness
+	t.links.Set(peer, added)
+	added.sendProbe(now)
+	added.updateState(now)
+	return added, nil
+}
+
+// Remove closes link. It is idempotent.
+func (t *Table) Remove(now clock.Instant, link *Link) {
+	if t.links.Get(link.peer) != link {
+		return
+	}
+	t.links.Delete(link.peer)
+	t.Timers.Cancel(&link.timer)
+	link.conn.Close()
+	if link.isUp {
+		link.announce(now, false)
+	}
+}
+
+// HasLink reports whether there is a connection to peer.
+func (t *Table) HasLink(peer ids.Router) bool { return t.links.Has(peer) }
+
+// Receive handles a frame from link, and closes the link if the frame is invalid.
+func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameType, flags protocol.Flags, payload []byte) {
+	if t.links.Get(link.peer) != link {
+		return
+	}
+	link.detector.Receive(now)
+	isHeartbeat := frameType == protocol.FrameHeartbeat && len(payload) >= heartbeatSize
+	if isHeartbeat {
+		link.handleHeartbeat(now, payload)
+	}
+	link.updateState(now)
+	if !isHeartbeat && (frameType != protocol.FrameRouted || !t.receiveRouted(now, link, flags, payload)) {
+		t.Remove(now, link)
+	}
+}
+
+// receiveRouted delivers or forwards a frame, and reports whether it was valid.
+// The check of the previous hop means that a router can put a frame only on
+// paths that contain itself.
+func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Flags, frame []byte) bool {
+	header := &t.received
+	body, err := header.Parse(frame)
+	index := header.Path.Index(t.Self)
+	if err != nil || index < 1 || header.Path.At(index-1) != source.peer {
+		return false
+	}
+	if index == header.Path.Len()-1 {
+		t.handler.HandleFrame(now, flags, header, body)
+		return true
+	}
+	var next *Link
+	if t.isTransit {
+		next = t.links.Get(header.Path.At(index + 1))
+	}
+	if next != nil {
+		next.send(now, header.Flow(), flags, frame, nil)
+		t.forwardedCount++
+	}
+	if next == nil || !next.isUp {
+		t.ReportUnreachable(now, header)
+	}
+	return true
+}
+
+// ReportUnreachable tells the source of a frame that its next link from this router is down.
+func (t *Table) ReportUnreachable(now clock.Instant, failed *protocol.Header) {
+	if failed.Kind == protocol.KindUnreachable {
+		return
+	}
+	notice := failed.NewReply(protocol.KindUnreachable)
+	notice.Path = failed.Path.Prefix(failed.Path.Index(t.Self) + 1).Reverse()
+	notice.Identity = failed.Identity
+	notice.Sequence = failed.Sequence
+	t.Send(now, protocol.FlagUrgent, &notice, failed.Path.Append(nil))
+}
+
+// Send sends a frame whose path starts at this router. It returns false if the
+// first link is not up, in which case the frame may be lost.
+func (t *Table) Send(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) bool {
+	if header.Path.Len() == 1 {
+		t.queueLocalFrame(flags, header, body)
+		return true
+	}
+	next := t.links.Get(header.Path.At(1))
+	if next == nil {
+		return false
+	}
+	next.send(now, header.Flow(), flags, header.Append(t.scratch[:0]), body)
+	return next.isUp
+}
+
+// SendMessage is Send for a CircuitMessage.
+func (t *Table) SendMessage(now clock.Instant, flags protocol.Flags, header *protocol.Header, message *wirev1.CircuitMessage) bool {
+	// Marshaling fails only for required fields, and proto3 has none.
+	body, _ := message.MarshalVT()
+	return t.Send(now, flags, header, body)
+}
+
+// DropFlow discards the flow's frames that wait for the first link of path.
+func (t *Table) DropFlow(path protocol.Path, flow protocol.Flow) {
+	if next := t.links.Get(path.At(1)); next != nil {
+		next.conn.DropFlow(flow)
+	}
+}
+
+func (t *Table) queueLocalFrame(flags protocol.Flags, header *protocol.Header, body []byte) {
+	count := len(t.localFrames)
+	if count == cap(t.localFrames) {
+		t.localFrames = append(t.localFrames, localFrame{})
+	}
+	t.localFrames = t.localFrames[:count+1]
+	frame := &t.localFrames[count]
+	frame.flags = flags
+	frame.encoded = append(header.Append(frame.encoded[:0]), body...)
+}
+
+// DeliverLocalFrames passes the handler the frames that this router sent to itself.
+func (t *Table) DeliverLocalFrames(now clock.Instant) {
+	const maxRetainedCount = 8
+	for index := 0; index < len(t.localFrames); index++ {
+		frame := t.localFrames[index]
+		if body, err := t.received.Parse(frame.encoded); err == nil {
+			t.handler.HandleFrame(now, frame.flags, &t.received, body)
+		}
+	}
+	t.localFrames = t.localFrames[:0]
+	if cap(t.localFrames) > maxRetainedCount {
+		t.localFrames = nil
+	}
+}
+
+// ListUp returns the state of every link that is up.
+func (t *Table) ListUp() []*wirev1.LinkState {
+	var states []*wirev1.LinkState
+	for _, link := range t.links.Values() {
+		if link.isUp {
+			states = append(states, link.describe())
+		}
+	}
+	return states
+}
+
+// ForwardedCount returns the number of frames that passed through this router.
+func (t *Table) ForwardedCount() uint64 { return t.forwardedCount }

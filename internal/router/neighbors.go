@@ -1,0 +1,100 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/link"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// maxAddressCount is the number of addresses remembered for a neighbor.
+// Controllers that are cut off from each other may name different ones.
+const maxAddressCount = 3
+
+// linkDialer keeps a link to one neighbor.
+type linkDialer struct {
+	// addresses holds the most recently learned one first.
+	addresses []string
+	stop      context.CancelFunc
+}
+
+// updateLinkDialers requires mutex. A configuration that is not current contributes only addresses.
+func (r *Router) updateLinkDialers(config *wirev1.RouterConfig, isCurrent bool) {
+	isDialed := map[ids.Router]bool{}
+	for _, peer := range config.GetPeers() {
+		id := ids.Router(peer.Id)
+		isDialed[id] = peer.Dial
+		if isCurrent && peer.Dial && r.linkDialers[id] == nil {
+			r.linkDialers[id] = &linkDialer{stop: func() {}}
+		}
+		if dialer := r.linkDialers[id]; dialer != nil && peer.Address != "" && !slices.Contains(dialer.addresses, peer.Address) {
+			dialer.stop()
+			addresses := append([]string{peer.Address}, dialer.addresses[:min(len(dialer.addresses), maxAddressCount-1)]...)
+			ctx, stop := context.WithCancel(r.ctx)
+			*dialer = linkDialer{addresses: addresses, stop: stop}
+			go r.maintainLink(ctx, id, addresses)
+		}
+	}
+	for id, dialer := range r.linkDialers {
+		if isCurrent && !isDialed[id] {
+			dialer.stop()
+			delete(r.linkDialers, id)
+		}
+	}
+}
+
+// maintainLink keeps a link to peer until ctx ends.
+func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []string) {
+	backoff := liveness.Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		var hasLink bool
+		r.runStep(nil, func(clock.Instant) { hasLink = r.node.Links.HasLink(peer) })
+		if !hasLink {
+			startedAt := time.Now()
+			config := r.credentials.Credentials().ClientTLS(protocol.Link, pki.RoleRouter)
+			secured, err := transport.DialTLS(ctx, r.network, addresses[attempt%len(addresses)], config)
+			if err == nil {
+				err = r.serveLink(secured, peer)
+			}
+			if err != nil {
+				r.logger.Debug("link is not established", "peer_id", peer, "error", err)
+			} else if time.Since(startedAt) > protocol.CloseTimeout {
+				backoff.Reset()
+			}
+		}
+		backoff.Wait(ctx)
+	}
+}
+
+// serveLink returns when the connection ends, with an error if it was refused. expected is 0 for any neighbor.
+func (r *Router) serveLink(secured *tls.Conn, expected ids.Router) error {
+	conn, closeConnection := r.openConnection(r.ctx, secured, dataLimits)
+	defer closeConnection()
+	peer, err := readPeer(secured, pki.RoleRouter)
+	if err != nil {
+		return err
+	}
+	if expected != 0 && ids.Router(peer.ID) != expected {
+		return fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
+	}
+	var added *link.Link
+	r.runStep(conn.ReaderBatch(), func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
+	if added == nil {
+		return err
+	}
+	_ = r.readFrames(conn, func(now clock.Instant, frame transport.Frame) {
+		r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload)
+	})
+	r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Links.Remove(now, added) })
+	return nil
+}

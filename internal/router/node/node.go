@@ -1,0 +1,151 @@
+// Package node joins the sans-I/O parts of a router. Package router runs it on
+// sockets, and the deterministic simulation on a simulated network.
+package node
+
+import (
+	"crypto/ecdh"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/edge"
+	"github.com/wirrin-logistics/holdfast/internal/router/egress"
+	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/router/link"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Options configures a Node.
+type Options struct {
+	Self        ids.Router
+	Incarnation ids.Incarnation
+	ClusterID   string
+	ExchangeKey *ecdh.PrivateKey
+	// Address is where links and devices reach the router.
+	Address string
+	// Clock counts suspend.
+	Clock  clock.Clock
+	State  *controllers.StateStore
+	Random *rand.Rand
+	Logger *slog.Logger
+	// DisableTicketCache and Observer are as in ingress.Options.
+	DisableTicketCache bool
+	Observer           ingress.Observer
+	// HandleConfig receives each configuration after the Node has applied it, and
+	// whether it is the current one. config is nil when the cluster removes the router.
+	HandleConfig func(config *wirev1.RouterConfig, isCurrent bool)
+}
+
+// Node is one start of a router. It is not safe for concurrent use. Its owner calls
+// the methods of Pool, Links and Devices as connections open, deliver and close, and
+// calls Advance after each such call and at Timers.Deadline.
+type Node struct {
+	machine.Environment
+	Pool    *controllers.Pool
+	Links   *link.Table
+	Ingress *ingress.Ingress
+	Egress  *egress.Egress
+	Devices *edge.Server
+
+	handleConfig func(config *wirev1.RouterConfig, isCurrent bool)
+}
+
+// New returns a Node with no connections, configured from options.State.
+func New(now clock.Instant, options Options) *Node {
+	n := &Node{
+		Environment:  machine.Environment{Self: options.Self, Incarnation: options.Incarnation, Random: options.Random, Logger: options.Logger},
+		handleConfig: options.HandleConfig,
+	}
+	environment := &n.Environment
+	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
+	n.Links = link.NewTable(environment, handler{n})
+	n.Ingress = ingress.New(now, environment, ingress.Options{Pool: n.Pool, Links: n.Links, DisableCache: options.DisableTicketCache, Observer: options.Observer})
+	n.Egress = egress.New(now, environment, egress.Options{Pool: n.Pool, Links: n.Links, ClusterID: options.ClusterID, ExchangeKey: options.ExchangeKey})
+	n.Devices = edge.NewServer(now, environment, edge.Options{Pool: n.Pool, Ingress: n.Ingress, Egress: n.Egress})
+	n.Links.Configure(now, options.State.Config())
+	return n
+}
+
+// Advance runs the timers that are due, and delivers the frames that the router sent to itself.
+func (n *Node) Advance(now clock.Instant) {
+	for {
+		n.Links.DeliverLocalFrames(now)
+		if n.Timers.Deadline() > now {
+			return
+		}
+		n.Timers.Advance(now)
+	}
+}
+
+// handler passes the events of links and controllers to the other parts.
+type handler struct{ *Node }
+
+func (h handler) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
+	if header.IsReturn {
+		h.Ingress.HandleFrame(now, flags, header, body)
+	} else {
+		h.Egress.HandleFrame(now, flags, header, body)
+	}
+}
+
+func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
+	h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
+	h.Ingress.HandleLinkState(now, state)
+}
+
+func newLinkMessage(report *wirev1.LinkReport) *wirev1.RouterMessage {
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: report}}
+}
+
+func (h handler) ReportPresence(now clock.Instant, session *controllers.Session) {
+	session.Send(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Full: true, Links: h.Links.ListUp()}))
+	h.Egress.ReportPresence(session)
+	h.Devices.ReportDevices(now, session)
+}
+
+func (h handler) HandleConfig(now clock.Instant, config *wirev1.RouterConfig, isCurrent bool) {
+	if isCurrent {
+		h.Links.Configure(now, config)
+		h.Ingress.HandleConfig(now)
+		h.Egress.HandleConfig()
+		h.Devices.Announce()
+	}
+	h.handleConfig(config, isCurrent)
+}
+
+func (h handler) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
+	h.Ingress.HandleChanges(now, changes)
+	h.Egress.HandleChanges(now, changes)
+}
+
+func (h handler) HandleAvailability(now clock.Instant) {
+	h.Ingress.HandleAvailability(now)
+	h.Devices.Announce()
+}
+
+func (h handler) HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke) {
+	h.Ingress.HandleRevoke(now, sender, command)
+}
+
+func (h handler) HandleBlock(now clock.Instant, identity ids.Identity) {
+	h.Ingress.HandleBlock(now, identity)
+	h.Egress.HandleBlock(now, identity)
+}
+
+func (h handler) HandleRemoval(now clock.Instant) {
+	h.Egress.HandleRemoval(now)
+	h.Ingress.HandleRemoval()
+	h.Devices.RemoveAll(now)
+	h.Links.Configure(now, nil)
+	h.handleConfig(nil, true)
+}
+
+func (h handler) NewHeartbeat() *wirev1.Heartbeat {
+	return &wirev1.Heartbeat{
+		CircuitCount: uint32(h.Ingress.Stats().CircuitCount + h.Egress.AccessCount()), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Epoch()),
+	}
+}
