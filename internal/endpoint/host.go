@@ -146,7 +146,7 @@ func (h *hostEnd) getExpiry() clock.Instant { return h.expiresAt }
 
 // handleOverdue asks for a new path once a probe on each known one has failed.
 func (h *hostEnd) handleOverdue(now clock.Instant) {
-	if h.association != nil && h.machine.UnansweredCount() > 1 && !h.association.routes.IsProvenSince(h.machine.SilentSince()) {
+	if h.association != nil && h.machine.PingCount() > 1 && !h.association.routes.IsProvenSince(h.machine.SilentSince()) {
 		h.association.requestPath(now)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/liveness"
 )
 
 const (
@@ -25,7 +24,9 @@ type congestion struct {
 	sendAt clock.Instant
 	// reducedUntil is the offset whose acknowledgment shows the effect of the last reduction.
 	reducedUntil uint64
-	window       int32
+	// roundTrip is the last sample, which follows a queue faster than the mean does.
+	roundTrip time.Duration
+	window    int32
 	// isAvoiding is false until the first reduction. Until then the window doubles in each round trip.
 	isAvoiding bool
 	// markCount is the last Segment.MarkCount.
@@ -41,9 +42,9 @@ func (c *congestion) computeSegmentSize() int {
 	return min(max(int(c.window)/4, minSegmentSize), maxSegmentSize)
 }
 
-func (c *congestion) recordSegment(now clock.Instant, size int, roundTrip time.Duration) {
+func (c *congestion) recordSegment(now clock.Instant, size int) {
 	if c.window < minSegmentSize {
-		c.sendAt = now.Add(min(roundTrip*time.Duration(size)/time.Duration(c.window), maxIdleProbeInterval))
+		c.sendAt = now.Add(min(c.roundTrip*time.Duration(size)/time.Duration(c.window), maxIdleProbeInterval))
 	}
 }
 
@@ -55,7 +56,7 @@ func (c *congestion) grow(ackedSize, flightSize int) {
 	case !c.isAvoiding:
 		window += ackedSize
 	case window < minSegmentSize:
-		window += window / 4
+		window += window / 8
 	default:
 		window += ackedSize/16 + minSegmentSize/8*min(ackedSize, window)/window
 	}
@@ -63,8 +64,8 @@ func (c *congestion) grow(ackedSize, flightSize int) {
 }
 
 // computeMarkFactor returns the reduction for a mark: deeper for a longer queue.
-func computeMarkFactor(latency *liveness.Estimator) float64 {
-	return min(max(float64(latency.Minimum()+toleratedQueueDelay)/float64(latency.Smoothed()), 0.25), 0.8)
+func (c *congestion) computeMarkFactor(minRoundTrip time.Duration) float64 {
+	return min(max(float64(minRoundTrip+toleratedQueueDelay)/float64(max(c.roundTrip, 1)), 0.25), 0.85)
 }
 
 // reduce multiplies the window by factor, at most once in a round trip.
@@ -72,7 +73,12 @@ func (c *congestion) reduce(factor float64, acked, next uint64) {
 	if acked < c.reducedUntil {
 		return
 	}
-	c.window = max(int32(float64(c.window)*factor), minCongestionWindow)
+	// Below one segment a sender pauses, which is right only if one segment at a time is still too much.
+	var floor int32 = minCongestionWindow
+	if c.window > minSegmentSize {
+		floor = minSegmentSize
+	}
+	c.window = max(int32(float64(c.window)*factor), floor)
 	c.isAvoiding = true
 	c.reducedUntil = next + 1
 }

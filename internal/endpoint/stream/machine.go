@@ -196,24 +196,29 @@ func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool
 	if incoming.Ack > sender.highest || incoming.Echo > m.counter {
 		return fmt.Errorf("%w: ack=%d sent=%d, echo=%d counter=%d", ErrProtocol, incoming.Ack, sender.highest, incoming.Echo, m.counter)
 	}
+	isMarked := isNewest && incoming.MarkCount != sender.congestion.markCount
 	if incoming.Ack > sender.acked {
 		if sender.timedOffset != 0 && incoming.Ack >= sender.timedOffset {
 			sender.timedOffset = 0
+			sender.congestion.roundTrip = now.Sub(sender.timedAt)
 			// During a probe or an open, the acknowledgment may answer a later copy.
 			if m.recovery.probe == 0 && m.link == linkAttached {
 				m.latency.Observe(now.Sub(sender.timedAt))
 				m.routes.recordDelivery(m.route, sender.timedAt)
 			}
 		}
+		if !isMarked {
+			sender.congestion.grow(int(incoming.Ack-sender.acked), sender.flightSize())
+		}
 		sender.advanceAck(m.account, incoming.Ack)
 		m.recovery.recordProgress()
 	}
 	if isNewest {
 		sender.limit = incoming.Ack + incoming.Window
-		if incoming.MarkCount != sender.congestion.markCount {
-			sender.congestion.markCount = incoming.MarkCount
-			sender.congestion.reduce(computeMarkFactor(&m.latency), sender.acked, sender.next)
-		}
+	}
+	if isMarked {
+		sender.congestion.markCount = incoming.MarkCount
+		sender.congestion.reduce(sender.congestion.computeMarkFactor(m.latency.Minimum()), sender.acked, sender.next)
 	}
 	isLossReported := incoming.Has(FlagGap) && incoming.GapRound == sender.round && incoming.Ack == sender.acked
 	if isLossReported && sender.flightSize() > 0 {
@@ -262,7 +267,7 @@ func (m *Machine) sendPending(now clock.Instant) {
 			m.recovery.recordProgress()
 		}
 		sender.takeSegment(now, &outgoing, sender.congestion.computeSegmentSize())
-		sender.congestion.recordSegment(now, outgoing.sourceSize, m.latency.Smoothed())
+		sender.congestion.recordSegment(now, outgoing.sourceSize)
 		m.transmit(now, m.route, 0, outgoing)
 	}
 	if now >= m.receiver.ackAt {

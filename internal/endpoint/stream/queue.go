@@ -4,7 +4,7 @@ import "sync"
 
 // chunkSizes holds the capacities of chunks, and chunkPools the free ones of each.
 var (
-	chunkSizes = [...]int{512, 2 << 10, 8 << 10, 32 << 10}
+	chunkSizes = [...]int{512, 1 << 10, 2 << 10, 4 << 10, 8 << 10, 16 << 10, 32 << 10}
 	chunkPools [len(chunkSizes)]sync.Pool
 )
 
@@ -14,10 +14,10 @@ type chunk struct {
 	poolIndex int
 }
 
-// allocateChunk returns an empty chunk that holds size bytes, or the largest one.
+// allocateChunk returns the largest empty chunk that size bytes would fill, or the smallest one.
 func allocateChunk(size int) *chunk {
 	poolIndex := 0
-	for poolIndex < len(chunkSizes)-1 && chunkSizes[poolIndex] < size {
+	for poolIndex < len(chunkSizes)-1 && chunkSizes[poolIndex+1] <= size {
 		poolIndex++
 	}
 	if reused, ok := chunkPools[poolIndex].Get().(*chunk); ok {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// overdueMargin is the least time beyond the round trip that an acknowledgment may take.
-	overdueMargin = ackDelay + 15*time.Millisecond
+	// overdueMargin is the least time beyond the round trip and any ackDelay that an acknowledgment may take.
+	overdueMargin = 15 * time.Millisecond
 	// moveMargin is the least time beyond the round trip that a ping's answer may take.
 	moveMargin = 10 * time.Millisecond
 	// maxProbeInterval bounds the backoff of probes for an overdue acknowledgment.
@@ -18,13 +18,13 @@ const (
 	maxIdleProbeInterval = 4 * time.Second
 	// maxRepairSize bounds the data that a probe repeats.
 	maxRepairSize = 1 << 10
-	// minUnansweredCount is the number of timeouts in a row before silence counts,
-	// so that a pause of this process does not end a stream.
-	minUnansweredCount = 4
+	// minUnansweredPings is the number of pings in a row before silence counts,
+	// so that neither a queue nor a pause of this process ends a stream.
+	minUnansweredPings = 3
 	// maxSharedProofs is the number of timeouts in a row that other streams' success can explain.
 	maxSharedProofs = 2
-	// forcedProbePeriod lets each eighth timeout probe without credit, so that silence always means something.
-	forcedProbePeriod = 8
+	// maxUnprobedSilence is the silence after which a stream pings without credit.
+	maxUnprobedSilence = 15 * time.Second
 )
 
 // recovery finds out why an acknowledgment is overdue.
@@ -50,6 +50,8 @@ type recovery struct {
 	// timeoutCount counts timeouts since the last progress, and unansweredCount since the last segment.
 	timeoutCount    uint8
 	unansweredCount uint8
+	// pingCount counts the pings since the last segment.
+	pingCount uint8
 	// idleProbeCount counts probes of a closed window.
 	idleProbeCount uint8
 }
@@ -100,7 +102,11 @@ func (m *Machine) updateTimeout(now clock.Instant) {
 	if r.overdueAt != clock.Never {
 		return
 	}
-	timeout := m.latency.Timeout(overdueMargin)
+	margin := overdueMargin
+	if m.sender.ackRequested <= m.sender.acked {
+		margin += ackDelay
+	}
+	timeout := m.latency.Timeout(margin)
 	backoff := min(timeout<<min(r.timeoutCount, 8), maxProbeInterval)
 	if !isAwaitingAnswer {
 		backoff = min(timeout<<min(r.idleProbeCount+1, 8), maxIdleProbeInterval)
@@ -111,7 +117,7 @@ func (m *Machine) updateTimeout(now clock.Instant) {
 
 // MeasureSilence returns for how long the peer has left repeated probes unanswered, or 0.
 func (m *Machine) MeasureSilence(now clock.Instant) time.Duration {
-	if m.recovery.unansweredCount < minUnansweredCount || m.recovery.silentSince == 0 {
+	if m.recovery.pingCount < minUnansweredPings || m.recovery.silentSince == 0 {
 		return 0
 	}
 	return now.Sub(m.recovery.silentSince)
@@ -120,8 +126,8 @@ func (m *Machine) MeasureSilence(now clock.Instant) time.Duration {
 // SilentSince returns the later of the last segment's arrival and the start of the wait for one.
 func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
 
-// UnansweredCount returns the timeouts since the peer was last heard.
-func (m *Machine) UnansweredCount() int { return int(m.recovery.unansweredCount) }
+// PingCount returns the pings that were sent since the peer was last heard.
+func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
 // Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
 func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
@@ -147,8 +153,9 @@ func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	increment(&r.unansweredCount)
 	isRouteProven := m.link == linkAttached && m.routes[m.route].provenAt > r.armedAt && r.unansweredCount <= maxSharedProofs
 	switch {
-	case !m.account.takeProbe(now) && r.unansweredCount%forcedProbePeriod != 0:
+	case !m.account.takeProbe(now) && now.Sub(r.silentSince) < maxUnprobedSilence:
 	case m.link == linkOpening:
+		increment(&r.pingCount)
 		outgoing := Segment{Flags: FlagOpen | FlagPing}
 		m.sender.fillSegment(&outgoing, m.sender.acked, m.computeRepeatedOpenSize())
 		m.transmit(now, m.route, 0, outgoing)
@@ -182,17 +189,23 @@ func (m *Machine) probeRoutes(now clock.Instant) {
 	r := &m.recovery
 	r.probe = m.counter + 1
 	r.probedAt = now
+	increment(&r.pingCount)
 	if alternate := m.routes.Select(m.route, int(r.timeoutCount-1)); alternate != m.route {
-		repair := Segment{Flags: FlagPing}
-		flags := protocol.FlagRepair | protocol.FlagUrgent
 		// Data is repeated until the current route first answers. From then on it is known to be queued.
 		if m.sender.flightSize() > 0 && !m.isStopped && r.timeoutCount == r.unansweredCount {
-			m.sender.fillSegment(&repair, m.sender.acked, min(maxRepairSize, m.sender.flightSize()))
-			flags = protocol.FlagRepair
+			m.sendRepair(now, alternate, FlagPing)
+		} else {
+			m.transmit(now, alternate, protocol.FlagRepair|protocol.FlagUrgent, Segment{Flags: FlagPing})
 		}
-		m.transmit(now, alternate, flags, repair)
 	}
 	m.transmit(now, m.route, protocol.FlagUrgent, Segment{Flags: FlagPing})
+}
+
+// sendRepair repeats the oldest unacknowledged bytes on route.
+func (m *Machine) sendRepair(now clock.Instant, route Route, flags Flags) {
+	repair := Segment{Flags: flags}
+	m.sender.fillSegment(&repair, m.sender.acked, min(maxRepairSize, m.sender.flightSize()))
+	m.transmit(now, route, protocol.FlagRepair, repair)
 }
 
 // updateRoute applies what a segment's arrival on route says about the peer and the routes.
@@ -201,6 +214,7 @@ func (m *Machine) updateRoute(now clock.Instant, route Route, incoming *Segment,
 	if isNewest {
 		r.silentSince = now
 		r.unansweredCount = 0
+		r.pingCount = 0
 	}
 	if r.request != 0 && incoming.Echo >= r.request {
 		m.completeRequest(now, incoming)
@@ -260,6 +274,10 @@ func (m *Machine) handlePong(now clock.Instant, route Route) {
 	if r.moveAt == clock.Never {
 		r.candidate = route
 		r.moveAt = r.probedAt.Add(max(now.Sub(r.probedAt), m.latency.Minimum())*5/4 + moveMargin)
+		// The first repair may have repeated bytes whose acknowledgment was lost. These are the ones that the peer lacks.
+		if m.sender.flightSize() > 0 && r.timeoutCount == 0 {
+			m.sendRepair(now, route, 0)
+		}
 	}
 }
 

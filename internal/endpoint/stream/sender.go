@@ -64,9 +64,7 @@ func (s *sender) push(account *Account, data []byte) {
 
 // advanceAck applies an acknowledgment above acked.
 func (s *sender) advanceAck(account *Account, ack uint64) {
-	count := int(ack - s.acked)
-	s.congestion.grow(count, s.flightSize())
-	s.buffer.discard(account, count)
+	s.buffer.discard(account, int(ack-s.acked))
 	s.acked = ack
 	s.next = max(s.next, ack)
 }
