@@ -98,10 +98,15 @@ type dialState struct {
 
 // SetToken makes later dials present token. Open streams are not affected.
 func (e *Endpoint) SetToken(token string) {
-	if token != e.token {
-		e.token = token
-		e.targets = nil
+	if token == e.token {
+		return
 	}
+	for _, each := range e.targets {
+		// An open stream keeps its target, and must not keep the secret of the others.
+		each.session = nil
+	}
+	e.token = token
+	e.targets = nil
 }
 
 // Dial returns a stream that sends nothing before Attach. The error is

@@ -235,6 +235,7 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 	outgoing.Counter = m.counter
 	outgoing.Round = m.sender.round
 	outgoing.Generation = m.generation
+	outgoing.RoundTrip = m.latency.Smoothed()
 	if m.isHost && m.isAccepted {
 		outgoing.Flags |= FlagAccepted
 	}

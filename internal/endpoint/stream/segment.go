@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -18,13 +19,15 @@ var ErrProtocol = errors.New("stream protocol violation")
 
 const (
 	// MaxHeaderSize bounds an encoded segment without its destination and payload.
-	MaxHeaderSize = 6 + 4*binary.MaxVarintLen64 + 2
+	MaxHeaderSize = 6 + 4*binary.MaxVarintLen64 + 2 + 2
 	// MaxDestinationSize bounds Segment.Destination.
 	MaxDestinationSize = 261
 	// MaxDatagramSize is the largest payload of UDP.
 	MaxDatagramSize = 65527
 	// maxOffset keeps sums of offsets and windows from overflowing.
 	maxOffset = 1 << 62
+	// maxOpenRoundTrip bounds Segment.RoundTrip.
+	maxOpenRoundTrip = 5 * time.Second
 )
 
 // Flags describe a segment.
@@ -77,7 +80,9 @@ type Segment struct {
 	Ack    uint64
 	Window uint64
 	// Echo is the highest Counter that the sender has received.
-	Echo        uint64
+	Echo uint64
+	// RoundTrip, with FlagOpen, is the client's estimate, which includes its own line. It travels in milliseconds.
+	RoundTrip   time.Duration
 	Destination string
 	Payload     []byte
 
@@ -97,6 +102,9 @@ func (s *Segment) Append(buffer []byte) []byte {
 	for _, value := range [...]uint64{s.Offset, s.Ack, s.Window, s.Echo} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
+	if s.Has(FlagOpen) {
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(s.RoundTrip, maxOpenRoundTrip).Milliseconds()))
+	}
 	if s.Has(FlagCreate) {
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(len(s.Destination))), s.Destination...)
 	}
@@ -113,6 +121,11 @@ func (s *Segment) Parse(counter uint64, plaintext []byte) error {
 	isValid := input.ReadUint16((*uint16)(&s.Flags)) && input.ReadUint8(&s.Round) && input.ReadUint8(&s.GapRound) &&
 		input.ReadUint8(&s.Generation) && input.ReadUint8(&s.MarkCount) &&
 		readOffset(&input, &s.Offset) && readOffset(&input, &s.Ack) && readOffset(&input, &s.Window) && readOffset(&input, &s.Echo)
+	if isValid && s.Has(FlagOpen) {
+		var roundTripMs uint16
+		isValid = input.ReadUint16(&roundTripMs)
+		s.RoundTrip = min(time.Duration(roundTripMs)*time.Millisecond, maxOpenRoundTrip)
+	}
 	if isValid && s.Has(FlagCreate) {
 		var destination cryptobyte.String
 		isValid = input.ReadUint16LengthPrefixed(&destination) && len(destination) <= MaxDestinationSize
