@@ -2,21 +2,15 @@ package sdk
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/stream"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/device"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 )
 
 // MaxEarlyDataSize bounds the earlyData of DialEarly.
-const MaxEarlyDataSize = stream.MaxEarlyDataSize
-
-const (
-	maxServiceNameSize = 1024
-	maxAvoidedBindings = 8
-)
+const MaxEarlyDataSize = endpoint.MaxEarlyDataSize
 
 // Dial returns a connection to service once one of its hosts has accepted it.
 // ctx bounds the dial only.
@@ -28,89 +22,34 @@ func (c *Client) Dial(ctx context.Context, service string) (*Conn, error) {
 // host receives earlyData, at most once. If the error matches
 // ErrOutcomeUnknown, a host may have received it. After any other error none has.
 func (c *Client) DialEarly(ctx context.Context, service string, earlyData []byte) (*Conn, error) {
-	if err := validateServiceName(service); err != nil {
-		return nil, err
-	}
-	if len(earlyData) > MaxEarlyDataSize {
-		return nil, apierror.New(apierror.InvalidArgument, "early data size=%d exceeds limit=%d", len(earlyData), MaxEarlyDataSize)
-	}
-	search := circuitSearch{answerTimeout: initialAnswerTimeout}
-	for {
-		dialer, err := c.newDialer(service, earlyData)
-		if err != nil {
-			return nil, err
-		}
-		if err = dialer.establish(ctx, &search, len(earlyData) > 0); err == nil {
-			return &dialer.conn, nil
-		}
-		dialer.stream.Fail(err)
-		target, mayHaveDelivered := dialer.readDelivery()
-		if mayHaveDelivered && len(earlyData) > 0 {
-			return nil, fmt.Errorf("dial %q: %w: a host may have received the early data: %w", service, ErrOutcomeUnknown, err)
-		}
-		if target.binding != 0 {
-			search.avoidBindings = append(search.avoidBindings[max(0, len(search.avoidBindings)-maxAvoidedBindings+1):], target.binding)
-		}
-		if err = c.waitToRetry(ctx, &search.backoff, err); err != nil {
-			return nil, fmt.Errorf("dial %q: %w", service, err)
-		}
-	}
+	return c.dial(ctx, device.DialRequest{Service: service, Network: endpoint.NetworkTCP, EarlyData: earlyData})
 }
 
-func validateServiceName(service string) error {
-	if service == "" || len(service) > maxServiceNameSize {
-		return apierror.New(apierror.InvalidArgument, "service name size=%d is not in 1..%d", len(service), maxServiceNameSize)
-	}
-	return nil
+// DialPacket returns a flow of datagrams to service. The Conn also implements net.PacketConn.
+func (c *Client) DialPacket(ctx context.Context, service string) (*Conn, error) {
+	return c.DialDestination(ctx, service, endpoint.NetworkUDP, "")
 }
 
-// establish opens the stream. It returns an error as soon as a new stream may
-// try another host. Early data that may have arrived binds it to the first host.
-func (d *dialer) establish(ctx context.Context, search *circuitSearch, hasEarlyData bool) error {
-	d.startWaiting()
-	defer d.finishOpening()
-	var outage outage
-	for attemptCount := 1; ; attemptCount++ {
-		err := d.openCircuit(ctx, search)
-		if err == nil || d.stream.State().Established {
-			return nil
-		}
-		target, mayHaveDelivered := d.readDelivery()
-		if !mayHaveDelivered || target.binding == 0 {
-			return err
-		}
-		// One more circuit tells a dead egress from a dead host.
-		if !hasEarlyData && attemptCount > 1 {
-			return err
-		}
-		if search.backoff.isFinal(err) || outage.isFinal(err, openAbsenceTimeout) {
-			return err
-		}
-		if err = d.waitToRetry(ctx, search, err); err != nil && !d.stream.State().Established {
-			return err
-		}
-	}
+// DialDestination is Dial or DialPacket, as network is "tcp" or "udp", for one of the
+// service's addresses. The host gets destination, such as HOST:PORT, from Conn.Destination.
+// Unlike Dial, it returns ErrRejected as soon as every host has refused.
+func (c *Client) DialDestination(ctx context.Context, service, network, destination string) (*Conn, error) {
+	return c.dial(ctx, device.DialRequest{Service: service, Network: network, Destination: destination, FailsOnRefusal: true})
 }
 
-// waitToRetry is Client.waitToRetry that ends early if the stream changes.
-func (d *dialer) waitToRetry(ctx context.Context, search *circuitSearch, cause error) error {
-	if err := d.client.checkActive(ctx); err != nil {
-		return d.client.waitToRetry(ctx, &search.backoff, cause)
+func (c *Client) dial(ctx context.Context, request device.DialRequest) (*Conn, error) {
+	conn := &Conn{client: c.device}
+	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
+		return machine.Dial(now, request, func(channel *device.Channel, err error) {
+			if err == nil {
+				conn.channel = channel
+				conn.conn = endpoint.NewConn(c.device.Driver(), channel.Stream())
+			}
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("dial %.1024q: %w", request.Service, err)
 	}
-	delay := search.backoff.computeDelay(cause)
-	if errors.Is(cause, errUnanswered) {
-		return nil
-	}
-	timer := time.NewTimer(delay)
-	defer timer.Stop()
-	for d.needsCircuit() {
-		select {
-		case <-d.wake:
-		case <-timer.C:
-			return nil
-		case <-ctx.Done():
-			return d.client.waitToRetry(ctx, &search.backoff, cause)
-		}
-	}
-	return nil
+	return conn, nil
 }

@@ -3,138 +3,129 @@ package sdk
 import (
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
-	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/stream"
-)
-
-const (
-	defaultRouterCount = 2
-	// maxBacklog bounds the connections that wait for Accept. Further ones are
-	// rejected, so that their clients try another host.
-	maxBacklog = 4096
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/device"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 )
 
 // Listener accepts the connections of one service. It implements net.Listener.
 type Listener struct {
 	service  string
-	acceptor *stream.Acceptor
-	binder   *binder
-
-	// Lock order: mutex, then a stream's lock.
-	mutex   sync.Mutex
-	changed sync.Cond
-	backlog []*stream.Conn
-	closed  bool
+	client   *device.Client
+	listener *device.Listener
+	queue    *endpoint.AcceptQueue
 }
 
 // Listen hosts service through two routers, and returns once it is bound
-// through at least one. It needs neither a session nor quorum. The listener
-// then rebinds by itself until it is closed: ctx bounds the first bind only.
-func (c *Client) Listen(ctx context.Context, service string, optionList ...ListenOption) (*Listener, error) {
-	options := listenOptions{routerCount: defaultRouterCount}
-	for _, option := range optionList {
-		option(&options)
+// through at least one. It needs no quorum, and only staff need a session. The
+// listener then rebinds by itself until it is closed: ctx bounds the first bind only.
+func (c *Client) Listen(ctx context.Context, service string, options ...ListenOption) (*Listener, error) {
+	settings := applyListenOptions(options)
+	queue := endpoint.NewAcceptQueue(c.device.Driver(), settings.isManual)
+	accept := queue.Offer
+	if !settings.acceptsDatagrams {
+		accept = restrictNetwork(endpoint.NetworkTCP, accept)
 	}
-	if err := validateServiceName(service); err != nil {
+	listener, err := c.listen(ctx, service, settings, accept, func() { queue.CloseLocked(net.ErrClosed) })
+	if err != nil {
 		return nil, err
 	}
-	if options.routerCount < 1 {
-		return nil, apierror.New(apierror.InvalidArgument, "router count=%d is less than 1", options.routerCount)
+	return &Listener{service: service, client: c.device, listener: listener, queue: queue}, nil
+}
+
+type acceptFunc = func(now clock.Instant, incoming *endpoint.Stream)
+
+// restrictNetwork returns accept for one network, and refuses the other.
+func restrictNetwork(network string, accept acceptFunc) acceptFunc {
+	return func(now clock.Instant, incoming *endpoint.Stream) {
+		if incoming.Network() == network {
+			accept(now, incoming)
+			return
+		}
+		// A stream that was never confirmed can always be rejected.
+		_ = incoming.Reject(now, apierror.New(apierror.Rejected, "the host accepts network=%s, not %s", network, incoming.Network()))
 	}
-	listener := &Listener{service: service, acceptor: stream.NewAcceptor(service), binder: newBinder(c, service, options)}
-	listener.changed.L = &listener.mutex
-	c.mutex.Lock()
-	maps.DeleteFunc(c.listeners, func(_ uint64, old *Listener) bool {
-		return old.binder.lifetime.Err() != nil && len(old.acceptor.Streams()) == 0
+}
+
+// listen calls accept and onFinish with the lock held.
+func (c *Client) listen(ctx context.Context, service string, settings listenOptions, accept acceptFunc, onFinish func()) (*device.Listener, error) {
+	request := device.ListenOptions{Service: service, Instance: settings.instance, RouterCount: settings.routerCount, Accept: accept, OnFinish: onFinish}
+	var listener *device.Listener
+	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
+		return machine.Listen(now, request, func(started *device.Listener, err error) {
+			listener = started
+			done(err)
+		})
 	})
-	c.listeners[listener.binder.binding] = listener
-	c.mutex.Unlock()
-	go listener.binder.run()
-	if err := listener.binder.waitUntilBound(ctx); err != nil {
-		_ = listener.Close()
-		return nil, fmt.Errorf("listen on %q: %w", service, err)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %.1024q: %w", service, err)
 	}
-	c.session.keepInBackground()
 	return listener, nil
-}
-
-func (c *Client) findListener(binding uint64) *Listener {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.listeners[binding]
-}
-
-func (c *Client) wakeBinders() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, listener := range c.listeners {
-		sendWakeup(listener.binder.wake)
-	}
-}
-
-func (l *Listener) enqueue(conn *stream.Conn) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	switch {
-	case l.closed:
-		conn.Reject("the listener is closed")
-	case len(l.backlog) >= maxBacklog:
-		conn.Reject(fmt.Sprintf("the listener's backlog is at its limit=%d", maxBacklog))
-	default:
-		conn.Accept()
-		l.backlog = append(l.backlog, conn)
-		l.changed.Signal()
-	}
 }
 
 // Accept returns the next connection, a *Conn. It fails only after Close.
 func (l *Listener) Accept() (net.Conn, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for len(l.backlog) == 0 {
-		if l.closed {
-			return nil, fmt.Errorf("accept on %q: %w", l.service, net.ErrClosed)
-		}
-		l.changed.Wait()
+	conn, err := l.queue.Accept(context.Background())
+	if err != nil {
+		return nil, fmt.Errorf("accept on %q: %w", l.service, err)
 	}
-	conn := l.backlog[0]
-	l.backlog[0], l.backlog = nil, l.backlog[1:]
-	return &Conn{stream: conn}, nil
+	return &Conn{conn: conn}, nil
 }
 
 // Close withdraws the terminators and resets the connections that were not
-// accepted. Accepted ones stay open, but no longer survive the loss of a router.
+// accepted. Accepted ones stay open.
 func (l *Listener) Close() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.closed = true
-	l.binder.stop()
-	for _, conn := range l.backlog {
-		_ = conn.Abort()
-	}
-	l.backlog = nil
-	l.changed.Broadcast()
+	l.client.Run(func(now clock.Instant, _ *device.Machine) {
+		l.queue.CloseLocked(net.ErrClosed)
+		l.listener.Close(now)
+	})
 	return nil
 }
 
 // Addr returns the service name.
-func (l *Listener) Addr() net.Addr { return stream.Address(l.service) }
+func (l *Listener) Addr() net.Addr { return endpoint.Address(l.service) }
 
 // Routers returns the sorted names of the routers that the listener is bound through.
-func (l *Listener) Routers() []string {
-	l.binder.mutex.Lock()
-	defer l.binder.mutex.Unlock()
-	var names []string
-	for name, state := range l.binder.routers {
-		if state.connection != nil {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
+func (l *Listener) Routers() (names []string) {
+	l.client.Run(func(clock.Instant, *device.Machine) { names = l.listener.Routers() })
 	return names
+}
+
+// Service returns the service's name and its present Addresses and Ports, as a controller has signed them.
+func (l *Listener) Service() Service {
+	var addresses, ports []string
+	l.client.Run(func(clock.Instant, *device.Machine) { addresses, ports = l.listener.Destinations() })
+	return Service{Name: l.service, Addresses: slices.Clone(addresses), Ports: slices.Clone(ports)}
+}
+
+// ListenPacket is Listen for datagrams. ReadFrom names each flow by an address whose text
+// is the client's identity name, a colon and a number. WriteTo takes such an address.
+func (c *Client) ListenPacket(ctx context.Context, service string, options ...ListenOption) (net.PacketConn, error) {
+	queue := device.NewPacketQueue(c.device.Driver())
+	listener, err := c.listen(ctx, service, applyListenOptions(options), restrictNetwork(endpoint.NetworkUDP, queue.Offer), queue.CloseLocked)
+	if err != nil {
+		return nil, err
+	}
+	return &packetListener{PacketQueue: queue, service: service, client: c.device, listener: listener}, nil
+}
+
+type packetListener struct {
+	*device.PacketQueue
+	service  string
+	client   *device.Client
+	listener *device.Listener
+}
+
+func (l *packetListener) LocalAddr() net.Addr { return endpoint.Address(l.service) }
+
+func (l *packetListener) Close() error {
+	l.client.Run(func(now clock.Instant, _ *device.Machine) {
+		l.CloseLocked()
+		l.listener.Close(now)
+	})
+	return nil
 }

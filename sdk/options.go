@@ -4,73 +4,69 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/device"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
-type options struct {
-	routers       []string
-	controller    string
-	network       wire.Network
-	logger        *slog.Logger
-	idTokenSource func(context.Context) (string, error)
-	onLogin       func(Login)
-}
-
 // Option configures a Client.
-type Option func(*options)
+type Option func(*device.Options)
 
 // WithRouters uses only the named routers, in that order of preference. By
-// default the client uses all permitted routers, in an order fixed by its identity.
+// default the client uses all permitted routers, nearest first.
 func WithRouters(names ...string) Option {
-	return func(o *options) { o.routers = slices.Clone(names) }
+	return func(o *device.Options) { o.Routers = slices.Clone(names) }
 }
 
 // WithController asks only the controller at address (HOST:PORT) for the
 // addresses of routers. An empty address means all known controllers.
 func WithController(address string) Option {
-	return func(o *options) { o.controller = address }
+	return func(o *device.Options) { o.Controller = address }
 }
 
-// WithNetwork replaces TCP. The client calls only network.Dial.
-func WithNetwork(network wire.Network) Option {
-	return func(o *options) { o.network = network }
+// WithNetwork replaces TCP, which by default follows HTTPS_PROXY. The client calls only network.Dial.
+func WithNetwork(network transport.Network) Option {
+	return func(o *device.Options) { o.Network = network }
 }
 
 // WithLogger reports connections, bindings and background failures to logger.
 func WithLogger(logger *slog.Logger) Option {
-	return func(o *options) { o.logger = logger }
+	return func(o *device.Options) { o.Logger = logger }
 }
 
 // WithIDTokenSource supplies the OIDC ID token that a staff identity presents
 // at each login. An error from source fails that login as ErrUnauthenticated.
 func WithIDTokenSource(source func(context.Context) (string, error)) Option {
-	return func(o *options) { o.idTokenSource = source }
+	return func(o *device.Options) { o.IDTokenSource = source }
 }
 
 // Login is the outcome of one login or refresh attempt.
-type Login struct {
-	// Elapsed is the time since the attempt started.
-	Elapsed time.Duration
-	// Err is nil on success. The fields below are set only then.
-	Err error
-	// Token is the session's JWT. Do not log it.
-	Token    string
-	Lifetime time.Duration
-	// Index is the log index at which the controller decided.
-	Index uint64
-}
+type Login = device.Login
 
 // WithLoginObserver calls observer after every login attempt, background
 // refreshes included. Dials may wait for it, so it must not block.
 func WithLoginObserver(observer func(Login)) Option {
-	return func(o *options) { o.onLogin = observer }
+	return func(o *device.Options) { o.OnLogin = observer }
+}
+
+// WithMemoryLimit bounds the buffers of all connections together, in bytes. The default is 256 MiB.
+func WithMemoryLimit(limit int64) Option {
+	return func(o *device.Options) { o.MemoryLimit = limit }
 }
 
 type listenOptions struct {
-	instance    string
-	routerCount int
+	instance         string
+	routerCount      int
+	acceptsDatagrams bool
+	isManual         bool
+}
+
+func applyListenOptions(options []ListenOption) listenOptions {
+	settings := listenOptions{routerCount: 2}
+	for _, option := range options {
+		option(&settings)
+	}
+	return settings
 }
 
 // ListenOption configures a Listener.
@@ -85,4 +81,15 @@ func WithInstance(instance string) ListenOption {
 // WithRouterCount binds through count routers instead of two.
 func WithRouterCount(count int) ListenOption {
 	return func(o *listenOptions) { o.routerCount = count }
+}
+
+// WithDatagrams also accepts flows of datagrams, as connections whose Network is "udp".
+func WithDatagrams() ListenOption {
+	return func(o *listenOptions) { o.acceptsDatagrams = true }
+}
+
+// WithManualAccept makes each client's dial wait for Conn.Confirm or Conn.Reject,
+// so that a relay can first connect to its target.
+func WithManualAccept() ListenOption {
+	return func(o *listenOptions) { o.isManual = true }
 }

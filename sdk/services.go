@@ -1,20 +1,20 @@
 package sdk
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"unique"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/device"
 )
 
 // Service is a service that the identity may dial.
 type Service struct {
 	Name       string
 	Attributes []string
+	// Addresses and Ports are as in the service's configuration.
+	Addresses []string
+	Ports     []string
 }
 
 // View is the identity's access at one index of the configuration log.
@@ -25,79 +25,72 @@ type View struct {
 	Services []Service
 }
 
-// cachedView is empty while digest is nil. Clients of one process that have
-// equal access share the encoding.
-type cachedView struct {
-	index   uint64
-	digest  []byte
-	encoded unique.Handle[string]
-}
-
 // Services returns what the identity may dial. An unchanged view is revalidated
 // by digest. If every reachable controller is behind the cached view, Services
 // returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
-	err := c.retry(ctx, func() error {
-		if c.loadView().digest == nil && c.session.loadToken() == "" {
-			reply, err := c.session.logInWithView(ctx)
-			if err != nil {
-				return err
-			}
-			if reply != nil {
-				return c.storeView(reply, cachedView{})
-			}
-		}
-		return c.session.useToken(ctx, func(through *connection, sessionToken string) error {
-			return c.updateView(ctx, through, sessionToken)
+	var encoded device.View
+	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
+		return machine.Lookup(now, func(view device.View, err error) {
+			encoded = view
+			done(err)
 		})
 	})
 	if err != nil {
 		return View{}, fmt.Errorf("list services: %w", err)
 	}
-	cached := c.loadView()
-	var decoded wirev1.ServiceView
-	if err := decoded.UnmarshalVT([]byte(cached.encoded.Value())); err != nil {
-		return View{}, fmt.Errorf("decode the service view at index=%d: %w", cached.index, err)
+	return decodeView(encoded)
+}
+
+func decodeView(encoded device.View) (View, error) {
+	entries, err := encoded.Decode()
+	if err != nil {
+		return View{}, err
 	}
-	view := View{Index: cached.index, Services: make([]Service, len(decoded.Services))}
-	for index, entry := range decoded.Services {
-		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes}
+	view := View{Index: encoded.Index, Services: make([]Service, len(entries))}
+	for index, entry := range entries {
+		view.Services[index] = Service{Name: entry.Name, Attributes: entry.Attributes, Addresses: entry.Addresses, Ports: entry.Ports}
 	}
 	return view, nil
 }
 
-func (c *Client) loadView() cachedView {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.view
-}
-
-func (c *Client) updateView(ctx context.Context, through *connection, sessionToken string) error {
-	held := c.loadView()
-	request := &wirev1.LookupRequest{Token: sessionToken, MinIndex: held.index, Digest: held.digest}
-	message, err := through.request(ctx, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: request}}, through.retired)
-	if errors.Is(err, apierror.StaleReplica) && held.digest != nil {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return c.storeView(message.GetLookup(), held)
-}
-
-// storeView applies the reply to a request that named held, unless the cache is newer.
-func (c *Client) storeView(reply *wirev1.LookupReply, held cachedView) error {
-	if len(reply.GetDigest()) == 0 {
-		return apierror.New(apierror.Internal, "the view at index=%d has no digest", reply.GetIndex())
-	}
-	received := cachedView{index: reply.Index, digest: reply.Digest, encoded: held.encoded}
-	if !bytes.Equal(reply.Digest, held.digest) {
-		received.encoded = unique.Make(string(reply.View))
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if received.index >= c.view.index {
-		c.view = received
-	}
-	return nil
+// WatchServices delivers the view as soon as there is one, and again after each
+// change. A slow receiver skips to the newest. The channel is closed when ctx
+// ends or the Client is closed.
+func (c *Client) WatchServices(ctx context.Context) <-chan View {
+	newest := make(chan device.View, 1)
+	var stop func()
+	c.device.Run(func(now clock.Instant, machine *device.Machine) {
+		stop = machine.Watch(now, func(view device.View) {
+			select {
+			case <-newest:
+			default:
+			}
+			newest <- view
+		})
+	})
+	views := make(chan View)
+	go func() {
+		defer close(views)
+		defer c.device.Run(func(clock.Instant, *device.Machine) { stop() })
+		var next View
+		// output is nil while next has been delivered.
+		var output chan View
+		for {
+			select {
+			case encoded := <-newest:
+				if decoded, err := decodeView(encoded); err == nil {
+					next = decoded
+					output = views
+				}
+			case output <- next:
+				output = nil
+			case <-ctx.Done():
+				return
+			case <-c.device.Done():
+				return
+			}
+		}
+	}()
+	return views
 }

@@ -20,13 +20,12 @@ const (
 // DialFunc opens a TCP connection to a HOST:PORT.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
-// DialTLS connects to address and returns the duration of the TLS handshake, which is about
-// one round trip. The TCP connect and the handshake each get stepTimeout, and the handshake
-// more on a slow path. Name resolution has a separate timeout.
-func DialTLS(ctx context.Context, dial DialFunc, address string, config *tls.Config, stepTimeout time.Duration) (*tls.Conn, time.Duration, error) {
+// DialTimed connects to address within timeout, and returns how long that took.
+// Neither includes name resolution, which has a separate timeout.
+func DialTimed(ctx context.Context, dial DialFunc, address string, timeout time.Duration) (net.Conn, time.Duration, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(stepTimeout, func() { cancel(context.DeadlineExceeded) })
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
 	var connectStart atomic.Pointer[time.Time]
 	connectStart.Store(new(time.Now()))
@@ -34,17 +33,26 @@ func DialTLS(ctx context.Context, dial DialFunc, address string, config *tls.Con
 		DNSStart: func(httptrace.DNSStartInfo) { timer.Reset(lookupTimeout) },
 		DNSDone: func(httptrace.DNSDoneInfo) {
 			connectStart.Store(new(time.Now()))
-			timer.Reset(stepTimeout)
+			timer.Reset(timeout)
 		},
 	}), address)
 	if err != nil && ctx.Err() != nil {
 		return nil, 0, fmt.Errorf("connect to %s: %w", address, context.Cause(ctx))
-	} else if err != nil {
+	}
+	return socket, time.Since(*connectStart.Load()), err
+}
+
+// DialTLS connects to address and returns the duration of the TLS handshake, which is about
+// one round trip. The TCP connect and the handshake each get stepTimeout, and the handshake
+// more on a slow path. Name resolution has a separate timeout.
+func DialTLS(ctx context.Context, dial DialFunc, address string, config *tls.Config, stepTimeout time.Duration) (*tls.Conn, time.Duration, error) {
+	socket, connectTime, err := DialTimed(ctx, dial, address, stepTimeout)
+	if err != nil {
 		return nil, 0, err
 	}
-
 	handshakeStart := time.Now()
-	timer.Reset(max(stepTimeout, handshakeRoundTrips*handshakeStart.Sub(*connectStart.Load())))
+	ctx, cancel := context.WithTimeout(ctx, max(stepTimeout, handshakeRoundTrips*connectTime))
+	defer cancel()
 	conn := tls.Client(socket, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()

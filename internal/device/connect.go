@@ -1,0 +1,109 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/netdial"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
+)
+
+const closeFlushTimeout = time.Second
+
+// A service view is the largest frame.
+var connectionLimits = transport.Limits{MaxFrameSize: 16 << 20, MaxQueueSize: 32 << 20}
+
+var errNotNeeded = errors.New("a better router has answered")
+
+// attemptNetwork opens the TCP connection of one attachment, and asks the machine whether to use it.
+type attemptNetwork struct {
+	transport.Network
+	client     *Client
+	attachment *Attachment
+	timeout    time.Duration
+}
+
+func (n *attemptNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, roundTrip, err := netdial.DialTimed(ctx, n.Network.Dial, address, n.timeout)
+	if err != nil {
+		return nil, err
+	}
+	var isNeeded bool
+	n.client.Run(func(now clock.Instant, machine *Machine) {
+		isNeeded = machine.HandleReachable(now, n.attachment, roundTrip)
+	})
+	if !isNeeded {
+		_ = conn.Close()
+		return nil, errNotNeeded
+	}
+	return conn, nil
+}
+
+func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
+	router := attachment.Router()
+	network := &attemptNetwork{Network: c.options.Network, client: c, attachment: attachment, timeout: timeout}
+	secured, err := transport.DialTLS(c.lifetime, network, router.Address, c.Credentials().ClientTLS(protocol.Edge, pki.RoleRouter))
+	if err != nil {
+		c.reportDisconnect(attachment, err)
+		return
+	}
+	conn := transport.NewConn(secured, connectionLimits)
+	peer, err := pki.ReadPeer(secured.ConnectionState())
+	if err == nil && peer.Name != router.Name {
+		err = fmt.Errorf("the certificate names router %q", peer.Name)
+	}
+	if err != nil {
+		conn.Close()
+		c.reportDisconnect(attachment, err)
+		return
+	}
+	c.Run(func(now clock.Instant, machine *Machine) {
+		machine.HandleConnected(now, attachment, ids.Router(peer.ID), &routerConn{conn, c.driver})
+	})
+	// A new goroutine does not inherit the handshake's large stack.
+	go c.readFrames(attachment, conn)
+}
+
+func (c *Client) reportDisconnect(attachment *Attachment, cause error) {
+	c.Run(func(now clock.Instant, machine *Machine) { machine.HandleDisconnect(now, attachment, cause) })
+}
+
+func (c *Client) readFrames(attachment *Attachment, conn *transport.Conn) {
+	for {
+		frame, err := conn.ReadFrame()
+		if err != nil {
+			conn.Close()
+			c.reportDisconnect(attachment, err)
+			return
+		}
+		c.driver.LockWithBatch(conn.ReaderBatch())
+		c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)
+		c.driver.Unlock()
+	}
+}
+
+// routerConn implements protocol.Conn. Its frames are written when the driver's lock is released.
+type routerConn struct {
+	*transport.Conn
+	driver *endpoint.Driver
+}
+
+func (c *routerConn) Send(flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, header, body []byte) {
+	// The stream repairs a dropped frame.
+	_ = c.Conn.Send(c.driver.Batch(), flow, frameType, flags, header, body)
+}
+
+func (c *routerConn) SendMessage(flow protocol.Flow, flags protocol.Flags, message protocol.Message) {
+	// A failure closes the connection, which its reader reports.
+	_ = c.Conn.SendMessage(c.driver.Batch(), flow, flags, message)
+}
+
+func (c *routerConn) Close() { c.CloseAfterFlush(closeFlushTimeout) }

@@ -1,0 +1,449 @@
+package device
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// ListenOptions describes a listener.
+type ListenOptions struct {
+	Service  string
+	Instance string
+	// RouterCount is the number of routers to bind through.
+	RouterCount int
+	// Accept receives each verified stream, as in endpoint.ListenerConfig.
+	Accept func(now clock.Instant, stream *endpoint.Stream)
+	// OnFinish, if set, is called when the listener has ended for good.
+	OnFinish func()
+}
+
+// Listener keeps a service bound through the best RouterCount routers that
+// accept it. It implements endpoint.ListenerOutput.
+type Listener struct {
+	machine *Machine
+	options ListenOptions
+	// endpoint, id and proof are replaced together after a revocation.
+	endpoint *endpoint.Listener
+	id       ids.Binding
+	proof    []byte
+	bindings []*binding
+	// routers is the last argument of endpoint.SetRouters.
+	routers []ids.Router
+	// addresses and ports are the service's, as of index.
+	addresses, ports []string
+	index            uint64
+
+	// started is non-nil until the outcome of Listen is known. firstBoundAt is 0 before the first binding.
+	started                 func(*Listener, error)
+	startedAt, firstBoundAt clock.Instant
+	// err is the last failure of a bind.
+	err error
+	// isDraining is set by Close.
+	isDraining bool
+}
+
+// binding is a listener's state at one router.
+type binding struct {
+	listener   *Listener
+	attachment *Attachment
+	// isBound says that the router forwards frames. isWithdrawn says that it
+	// offers no terminator, and only carries the streams that it has.
+	isBound, isWithdrawn bool
+	retry                retry
+	// refreshAt is when a binding that works is repeated. tokenSerial numbers the token that it carried.
+	refreshAt   clock.Instant
+	tokenSerial uint32
+}
+
+// Listen calls done once the service is bound through at least one router.
+func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Listener, error)) Cancel {
+	err := validateServiceName(options.Service)
+	if options.RouterCount < 1 {
+		err = apierror.New(apierror.InvalidArgument, "router count=%d is less than 1", options.RouterCount)
+	}
+	if m.isClosed {
+		err = ErrClosed
+	}
+	l := &Listener{machine: m, options: options, started: done, startedAt: now}
+	if err == nil {
+		err = l.createEndpoint()
+	}
+	if err != nil {
+		done(nil, err)
+		return func(clock.Instant, error) {}
+	}
+	if m.listeners.Len() == 0 && m.session.serial == 0 {
+		m.session.refreshAt = m.config.Clock.Now().Add(m.drawDuration(reconnectJitter, 0.1, 1))
+	}
+	m.listeners.Set(l, l)
+	m.start(now)
+	m.invalidate(now)
+	m.finishInput(now)
+	return func(now clock.Instant, cause error) {
+		if l.started != nil {
+			l.finish(now, m.joinLastError(cause, cmp.Or(l.err, m.keys.retry.err)))
+		}
+	}
+}
+
+func (l *Listener) createEndpoint() error {
+	m := l.machine
+	created, err := m.endpoint.Listen(endpoint.ListenerConfig{Service: l.options.Service, Output: l, Accept: l.options.Accept})
+	if err != nil {
+		return err
+	}
+	credentials := m.Credentials()
+	l.endpoint = created
+	l.routers = nil
+	l.id = created.Binding()
+	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.id, created.HandshakeKey())
+	return nil
+}
+
+func (m *Machine) isAnyListenerStarting() bool {
+	return slices.ContainsFunc(m.listeners.Values(), func(l *Listener) bool { return l.started != nil })
+}
+
+func (m *Machine) findBinding(a *Attachment, id ids.Binding) *binding {
+	for _, l := range m.listeners.Values() {
+		if l.id == id {
+			return l.findBinding(a)
+		}
+	}
+	return nil
+}
+
+func (l *Listener) findBinding(a *Attachment) *binding {
+	if index := slices.IndexFunc(l.bindings, func(b *binding) bool { return b.attachment == a }); index >= 0 {
+		return l.bindings[index]
+	}
+	return nil
+}
+
+// Routers returns the sorted names of the routers that offer the listener.
+func (l *Listener) Routers() []string {
+	var names []string
+	for _, b := range l.bindings {
+		if b.isOffered() && !l.isDraining {
+			names = append(names, b.attachment.router.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Destinations returns the service's addresses and ports, as a controller has signed them.
+func (l *Listener) Destinations() (addresses, ports []string) { return l.addresses, l.ports }
+
+func (b *binding) isOffered() bool { return b.isBound && !b.isWithdrawn }
+
+func (l *Listener) reconcile(now clock.Instant) {
+	m := l.machine
+	awaitsLogin := m.config.NeedsIDToken && !m.hasToken() && m.session.retry.err == nil
+	if m.config.NeedsIDToken && !m.hasToken() && isDenial(m.session.retry.err) {
+		l.failStart(now, m.session.retry.err)
+	}
+	if !l.isDraining && m.listeners.Has(l) && !awaitsLogin && m.endpoint.Trust().IsValid() {
+		l.reconcileBindings(now)
+	}
+	l.updateRouters(now)
+}
+
+// reconcileBindings binds through routers in order until RouterCount healthy ones
+// have accepted, and withdraws the other bindings only once those work.
+func (l *Listener) reconcileBindings(now clock.Instant) {
+	m := l.machine
+	var kept []*binding
+	healthyCount, expectedCount := 0, 0
+	for _, r := range m.selection.routers {
+		a := r.attachment
+		if a == nil || a.state != stateReady || healthyCount >= l.options.RouterCount {
+			continue
+		}
+		b := l.findBinding(a)
+		isUnsuitable := a.isDraining || r.isForbidden(now)
+		isSurplus := healthyCount+expectedCount >= l.options.RouterCount && (b == nil || !b.isOffered())
+		if isSurplus || (isUnsuitable && m.selection.findHealthy(now) != nil) {
+			continue
+		}
+		b = l.maintainBinding(now, a, b)
+		kept = append(kept, b)
+		switch {
+		case !a.isHealthy(now):
+		case b.isOffered():
+			healthyCount++
+		case b.retry.err == nil:
+			expectedCount++
+		}
+	}
+	for _, b := range l.bindings {
+		if !slices.Contains(kept, b) && (healthyCount > 0 || !b.isBound) {
+			b.withdraw()
+		}
+	}
+	isComplete := healthyCount >= l.options.RouterCount || expectedCount+m.selection.expectedCount == 0
+	if l.started != nil && l.firstBoundAt != 0 && (isComplete || m.hasReached(now, l.firstBoundAt.Add(answerTimeout))) {
+		l.reportStart(l, nil)
+	}
+}
+
+// maintainBinding sends a bind through a if one is due. b is nil if there has been none.
+func (l *Listener) maintainBinding(now clock.Instant, a *Attachment, b *binding) *binding {
+	m := l.machine
+	if b == nil {
+		b = &binding{listener: l, attachment: a, isWithdrawn: true}
+		l.bindings = append(l.bindings, b)
+	}
+	if b.isWithdrawn {
+		b.isWithdrawn = false
+		b.isBound = false
+		a.bindingCount++
+	}
+	hasNewToken := m.selectStaffToken() != "" && b.tokenSerial != m.session.serial
+	isDue := !b.isBound || hasNewToken || m.hasReached(now, b.refreshAt)
+	isForeground := !b.isBound && (l.started != nil || !isDenial(b.retry.err))
+	if isDue && a.requests.Len() < maxRequestCount && b.retry.isDue(m, now, isForeground) {
+		b.sendBind(now)
+	}
+	return b
+}
+
+func (b *binding) sendBind(now clock.Instant) {
+	l := b.listener
+	m := l.machine
+	a := b.attachment
+	bind := &wirev1.BindRequest{
+		Service: l.options.Service, Instance: l.options.Instance, Binding: uint64(l.id),
+		HandshakeKey: l.endpoint.HandshakeKey(), Proof: l.proof, Token: m.selectStaffToken(), MinIndex: m.knownIndex,
+	}
+	serial := m.session.serial
+	b.retry.isPending = true
+	b.refreshAt = now.Add(m.drawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
+	a.sendRequest(now, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+		isCurrent := l.findBinding(a) == b
+		if isCurrent && !b.isWithdrawn && !l.isDraining {
+			b.handleReply(now, reply.GetBind(), serial, err)
+			return
+		}
+		b.retry.isPending = false
+		if err == nil {
+			// An Unbind that precedes the reply has no effect.
+			a.sendUnbind(ids.Binding(bind.Binding), !isCurrent)
+		}
+	})
+}
+
+func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial uint32, err error) {
+	l := b.listener
+	m := l.machine
+	a := b.attachment
+	if err == nil {
+		err = l.acceptStatement(now, reply)
+	}
+	previous := b.retry.err
+	b.retry.finish(m, now, err)
+	if err == nil {
+		if !b.isBound {
+			m.config.Logger.Info("bound service", "service", l.options.Service, "router", a.router.Name)
+		}
+		b.isBound = true
+		b.tokenSerial = serial
+		a.needsController = false
+		a.router.forbidden = retry{}
+		l.firstBoundAt = cmp.Or(l.firstBoundAt, max(now, 1))
+		return
+	}
+	if errors.Is(err, errMoved) {
+		return
+	}
+	if apierror.CodeOf(err) != apierror.CodeOf(previous) {
+		m.config.Logger.Warn("cannot bind service", "service", l.options.Service, "router", a.router.Name, "error", err)
+	}
+	l.err = err
+	b.refreshAt = now
+	if !b.isBound {
+		a.requireController(now, err)
+	}
+	if l.firstBoundAt == 0 {
+		l.failStart(now, err)
+	}
+}
+
+// acceptStatement verifies what a router says that a controller has decided.
+func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) error {
+	m := l.machine
+	statement, err := m.endpoint.Trust().VerifyListener(l.options.Service, reply.GetStatement())
+	if errors.Is(err, apierror.UnknownKey) {
+		m.requestKeys(now)
+	}
+	if err != nil {
+		return apierror.New(apierror.Unavailable, "verify the listener's statement: %v", err)
+	}
+	isOwn := ids.Binding(statement.Binding) == l.id && bytes.Equal(statement.HandshakeKey, l.endpoint.HandshakeKey())
+	if !isOwn || !bytes.Equal(statement.DestinationsHash, token.HashDestinations(reply.Addresses, reply.Ports)) {
+		return apierror.New(apierror.Unavailable, "the statement for binding=%x does not match the listener or the reply's addresses and ports", statement.Binding)
+	}
+	m.knownIndex = max(m.knownIndex, statement.Index)
+	if statement.Index >= l.index {
+		l.index = statement.Index
+		l.addresses = reply.Addresses
+		l.ports = reply.Ports
+		l.endpoint.SetServiceID(ids.Service(statement.ServiceId))
+	}
+	return nil
+}
+
+// handleUnbound keeps trying, so that the service returns with its policy.
+func (b *binding) handleUnbound(now clock.Instant, message *apiv1.Error) {
+	l := b.listener
+	m := l.machine
+	err := cmp.Or[error](m.convertError(now, b.attachment, message), apierror.New(apierror.Unavailable, "the router withdrew the terminator"))
+	m.config.Logger.Warn("service unbound", "service", l.options.Service, "router", b.attachment.router.Name, "error", err)
+	l.err = err
+	b.isBound = false
+	b.retry.postpone(m, now, err)
+	m.invalidate(now)
+	if !isDenial(err) || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
+		return
+	}
+	if l.isDraining {
+		l.finish(now, err)
+		return
+	}
+	l.closeEndpoint(now, err)
+	if err := l.createEndpoint(); err != nil {
+		l.finish(now, err)
+	}
+}
+
+func (a *Attachment) sendUnbind(id ids.Binding, isFinished bool) {
+	if a.state == stateReady {
+		unbind := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: &wirev1.Unbind{Binding: uint64(id), IsFinished: isFinished}}}
+		flags := protocol.FlagUrgent
+		if isFinished {
+			// The streams' last segments go first.
+			flags = protocol.FlagBackground
+		}
+		a.conn.SendMessage(protocol.Flow{}, flags, unbind)
+	}
+}
+
+// withdraw removes the terminator, and lets the connection close.
+func (b *binding) withdraw() {
+	if !b.isWithdrawn {
+		b.isWithdrawn = true
+		b.attachment.bindingCount--
+		b.attachment.sendUnbind(b.listener.id, false)
+	}
+}
+
+func (l *Listener) removeBinding(now clock.Instant, a *Attachment) {
+	l.bindings = slices.DeleteFunc(l.bindings, func(b *binding) bool { return b.attachment == a })
+	l.updateRouters(now)
+}
+
+// updateRouters tells the endpoint which routers carry frames. Silent ones are left out while another answers.
+func (l *Listener) updateRouters(now clock.Instant) {
+	hasAnswering := slices.ContainsFunc(l.bindings, func(b *binding) bool { return b.isOffered() && !b.attachment.isSuspect })
+	routers := make([]ids.Router, 0, 4)
+	for _, b := range l.bindings {
+		if b.isBound && (!b.attachment.isSuspect || !hasAnswering) {
+			routers = append(routers, b.attachment.routerID)
+		}
+	}
+	if !slices.Equal(routers, l.routers) {
+		l.routers = slices.Clone(routers)
+		l.endpoint.SetRouters(now, l.routers)
+	}
+}
+
+func (l *Listener) reportStart(result *Listener, err error) {
+	if done := l.started; done != nil {
+		l.started = nil
+		done(result, err)
+	}
+}
+
+// failStart ends a listener that has not yet been bound, if err is final.
+func (l *Listener) failStart(now clock.Instant, err error) {
+	if l.started != nil && isFinal(err, now.Sub(l.startedAt)) {
+		l.finish(now, err)
+	}
+}
+
+// Close withdraws the terminators. The listener's streams go on until they end.
+func (l *Listener) Close(now clock.Instant) {
+	if l.isDraining || !l.machine.listeners.Has(l) {
+		return
+	}
+	l.isDraining = true
+	for _, b := range l.bindings {
+		b.attachment.sendUnbind(l.id, false)
+	}
+	l.endpoint.Drain(now)
+}
+
+// closeEndpoint resets the streams, and makes every router forget the binding.
+func (l *Listener) closeEndpoint(now clock.Instant, cause error) {
+	l.endpoint.Close(now, cause)
+	for _, b := range l.bindings {
+		b.withdraw()
+		b.attachment.sendUnbind(l.id, true)
+	}
+	l.bindings = nil
+}
+
+func (l *Listener) finish(now clock.Instant, cause error) {
+	m := l.machine
+	if !m.listeners.Has(l) {
+		return
+	}
+	m.listeners.Delete(l)
+	l.closeEndpoint(now, cause)
+	l.reportStart(nil, cause)
+	if l.options.OnFinish != nil {
+		l.options.OnFinish()
+	}
+	m.invalidate(now)
+}
+
+// SendRouted implements endpoint.ListenerOutput.
+func (l *Listener) SendRouted(router ids.Router, flow protocol.Flow, flags protocol.Flags, header, body []byte) {
+	if a := l.machine.findAttachment(router); a != nil {
+		a.conn.Send(flow, protocol.FrameRouted, flags, header, body)
+	}
+}
+
+// RequestPath implements endpoint.ListenerOutput.
+func (l *Listener) RequestPath(router ids.Router, path *wirev1.PathRequest) {
+	a := l.machine.findAttachment(router)
+	if a == nil {
+		return
+	}
+	asking := l.endpoint
+	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Path{Path: path}}
+	a.sendRequest(a.detector.ReceivedAt(), message, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+		if err == nil && reply.GetPath() != nil && asking == l.endpoint {
+			asking.HandlePathReply(now, reply.GetPath())
+		}
+	})
+}
+
+// HandleStreamEnd implements endpoint.ListenerOutput.
+func (l *Listener) HandleStreamEnd(_ clock.Instant, stream *endpoint.Stream) {
+	l.machine.recordStreamEnd(stream)
+}
+
+// HandleDrained implements endpoint.ListenerOutput.
+func (l *Listener) HandleDrained(now clock.Instant) { l.finish(now, ErrClosed) }

@@ -1,0 +1,180 @@
+package device
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxDetachedTime is how long a stream waits for a circuit.
+	maxDetachedTime = time.Minute
+	// A stream waits streamAbsenceTimeout for a listener that is offline, and
+	// early data that may have reached it waits openAbsenceTimeout.
+	streamAbsenceTimeout = 15 * time.Second
+	openAbsenceTimeout   = 3 * time.Second
+)
+
+// remote is a listener to which the device has streams. Those that need a new
+// circuit wait for one Resolve, and then resume in one batch.
+type remote struct {
+	target    *target
+	serviceID ids.Service
+	binding   ids.Binding
+	hostID    uint32
+	// roundTrip is from the ingress to the egress.
+	roundTrip   time.Duration
+	streamCount int
+
+	// moving holds the streams that have no circuit, or one through a former ingress.
+	moving ordered.Map[*Channel, *Channel]
+	// retry spaces the resolves. Only an answer from the listener resets it.
+	retry retry
+	// lossCause is why the last circuit ended.
+	lossCause error
+	// absentAt is when a resolve first found the listener offline, or 0.
+	absentAt clock.Instant
+	// hasRefusedToken says that the last resolve caused a login.
+	hasRefusedToken bool
+}
+
+// addStream counts a new stream to listener, whose statement is verified.
+func (t *target) addStream(listener *offeredListener) *remote {
+	r := t.remotes.Get(listener.binding)
+	if r == nil {
+		r = &remote{target: t, serviceID: t.serviceID, binding: listener.binding, hostID: listener.statement.HostId}
+		t.remotes.Set(r.binding, r)
+	}
+	r.roundTrip = listener.roundTrip
+	r.streamCount++
+	return r
+}
+
+func (r *remote) removeStream(c *Channel) {
+	r.removeMoving(c)
+	r.streamCount--
+	if r.streamCount == 0 {
+		r.target.remotes.Delete(r.binding)
+	}
+}
+
+func (r *remote) removeMoving(c *Channel) {
+	r.moving.Delete(c)
+	if r.moving.Len() == 0 {
+		r.target.machine.movingRemotes.Delete(r)
+	}
+}
+
+func (r *remote) recordAnswer() {
+	r.retry.reset()
+	r.absentAt = 0
+	r.lossCause = nil
+}
+
+// recordFailure delays the next batch once, however many circuits of the last one fail.
+func (r *remote) recordFailure(now clock.Instant, err error) {
+	if r.moving.Len() == 0 {
+		r.retry.postpone(r.target.machine, now, err)
+	}
+}
+
+// failDetached resets the streams that have no circuit.
+func (r *remote) failDetached(now clock.Instant, cause error) {
+	for _, channel := range r.moving.Select((*Channel).isDetached) {
+		channel.stream.Fail(now, cause)
+	}
+}
+
+func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
+	ingress := m.selection.ingress
+	isForeground := false
+	for _, channel := range r.moving.CloneValues() {
+		switch {
+		case !channel.isDetached() && channel.attachment == ingress:
+			r.removeMoving(channel)
+		case !channel.isDetached():
+			isForeground = isForeground || !channel.attachment.isHealthy(now)
+		case m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
+			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
+			channel.stream.Fail(now, m.joinLastError(cause, cmp.Or(r.retry.err, r.lossCause)))
+		default:
+			isForeground = true
+		}
+	}
+	canResolve := ingress != nil && ingress.requests.Len() < maxRequestCount && m.hasToken()
+	if r.moving.Len() == 0 || !canResolve || !r.retry.isDue(m, now, isForeground) {
+		return
+	}
+	serial := m.session.serial
+	r.retry.isPending = true
+	resolve := &wirev1.Resolve{Service: r.target.name, Binding: uint64(r.binding), SkipCache: r.absentAt != 0}
+	m.sendResolve(now, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		r.retry.isPending = false
+		if err == nil {
+			err = r.resume(now, ingress, offer)
+		}
+		if err != nil && !errors.Is(err, errMoved) {
+			ingress.requireController(now, err)
+			r.handleResolveError(now, serial, err)
+		}
+	})
+}
+
+func (r *remote) resume(now clock.Instant, ingress *Attachment, offer *wirev1.Offer) error {
+	index := slices.IndexFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool {
+		return ids.Binding(listener.Binding) == r.binding
+	})
+	if index < 0 {
+		return apierror.New(apierror.NoTerminator, "host_id=%d of service %q is offline", r.hostID, r.target.name)
+	}
+	r.roundTrip = time.Duration(offer.Listeners[index].RoundTripUs) * time.Microsecond
+	r.absentAt = 0
+	r.hasRefusedToken = false
+	for _, channel := range r.moving.CloneValues() {
+		r.removeMoving(channel)
+		if channel.attachment != ingress {
+			channel.attach(now, ingress)
+		}
+	}
+	return nil
+}
+
+func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error) {
+	m := r.target.machine
+	r.retry.postpone(m, now, err)
+	if isProofRefusal(err) && !r.hasRefusedToken {
+		r.hasRefusedToken = true
+		m.discardToken(now, serial)
+		return
+	}
+	r.hasRefusedToken = false
+	if isDenial(err) {
+		r.failDetached(now, err)
+		return
+	}
+	if !errors.Is(err, apierror.NoTerminator) {
+		return
+	}
+	r.absentAt = cmp.Or(r.absentAt, now)
+	absence := now.Sub(r.absentAt)
+	for _, channel := range r.moving.Select((*Channel).isDetached) {
+		timeout := streamAbsenceTimeout
+		if channel.dial != nil {
+			timeout = 0
+			if len(channel.dial.EarlyData) > 0 {
+				timeout = openAbsenceTimeout
+			}
+		}
+		if absence >= timeout {
+			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", absence.Round(time.Second), err))
+		}
+	}
+}
