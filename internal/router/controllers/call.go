@@ -2,6 +2,7 @@ package controllers
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -24,7 +26,12 @@ const (
 	// Each call adds retryRatio to the pool's retryBudget.
 	retryRatio     = 0.1
 	maxRetryBudget = 10
-	maxCallCount   = 1 << 15
+	// A request counts as its size plus requestOverhead. One key may have maxKeySize
+	// unanswered. A controller with maxSessionSize unanswered gets no more, which keeps
+	// its send queue from overflowing.
+	requestOverhead = 256
+	maxKeySize      = 1 << 20
+	maxSessionSize  = 6 << 20
 )
 
 // Need is what a call requires of a controller's lease.
@@ -42,10 +49,10 @@ type Call struct {
 	Need Need
 	// MinIndex prefers the controllers that have reached it.
 	MinIndex uint64
-	// Identity is the device that waits for the answer. If it is 0, the request
-	// travels in the data class, and its latency is not measured.
-	Identity ids.Identity
-	Request  *wirev1.RouterMessage
+	// Device waits for the answer. If it is nil, the request travels in the data
+	// class, and its latency is not measured.
+	Device  *wirev1.Device
+	Request *wirev1.RouterMessage
 	// Finish is called once, with the reply or an error message, and never from within Pool.Call.
 	Finish ReplyHandler
 }
@@ -61,6 +68,7 @@ type call struct {
 	Call
 	pool      *Pool
 	startedAt clock.Instant
+	size      int
 	attempts  []attempt
 	timer     clock.Timer
 	// failure is the most informative error so far, or nil.
@@ -72,13 +80,15 @@ type call struct {
 // possible, when the reply is late or another may know better. So a silent
 // controller costs one hedge delay, and a denial by one that is behind is not final.
 func (p *Pool) Call(now clock.Instant, request Call) {
-	started := &call{Call: request, pool: p, startedAt: now}
+	started := &call{Call: request, pool: p, startedAt: now, size: requestOverhead + request.Request.SizeVT()}
 	started.timer.Fire = started.handleTimer
-	p.callCount++
+	keyPrefix := token.KeyPrefix(request.Device.GetPublicKey())
+	p.pendingSizes[keyPrefix] += started.size
 	p.retryBudget = min(p.retryBudget+retryRatio, maxRetryBudget)
-	if p.callCount > maxCallCount {
+	if size := p.pendingSizes[keyPrefix]; request.Device != nil && size > maxKeySize {
 		started.failure = apierror.ToProto(&apierror.Error{
-			Code: apierror.Overloaded, Message: "the router has too many pending requests", RetryAfter: time.Second,
+			Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond,
+			Message: fmt.Sprintf("the identity has too many unanswered requests at this router: size=%d limit=%d", size, maxKeySize),
 		})
 		started.timer.Fire = started.fail
 		p.Timers.Schedule(&started.timer, now)
@@ -100,7 +110,7 @@ func (c *call) advance(now clock.Instant, mayAsk bool) {
 		c.askController(now, target)
 	case slices.ContainsFunc(c.attempts, c.shouldAwaitReply):
 		c.pool.Timers.Schedule(&c.timer, now.Add(max(minHedgeMargin, now.Sub(c.startedAt)/2)))
-	case len(c.attempts) == 0 && now < connectDeadline:
+	case len(c.attempts) == 0 && now < connectDeadline && !c.pool.IsAvailable():
 		c.pool.waitingCalls = append(c.pool.waitingCalls, c)
 		c.pool.Timers.Schedule(&c.timer, connectDeadline)
 	default:
@@ -129,15 +139,15 @@ func (c *call) askController(now clock.Instant, target *Session) {
 	index := len(c.attempts)
 	c.attempts = append(c.attempts, attempt{target: target, checkedAt: now, isPending: true})
 	var flags protocol.Flags
-	if c.Identity != 0 {
+	if c.Device != nil {
 		flags = protocol.FlagUrgent
 	}
-	target.sendRequest(protocol.Flow{Identity: c.Identity}, flags, c.Request, pendingRequest{
-		sentAt: now, isTimed: c.Identity != 0,
+	target.sendRequest(protocol.Flow{Identity: ids.Identity(c.Device.GetIdentityId())}, flags, c.Request, pendingRequest{
+		sentAt: now, size: c.size, isTimed: c.Device != nil,
 		handle: func(now clock.Instant, reply *wirev1.ControllerMessage) { c.handleReply(now, index, reply) },
 	})
 	margin := minHedgeMargin
-	if c.Identity == 0 {
+	if c.Device == nil {
 		margin = protocol.ReportInterval
 	}
 	c.pool.Timers.Schedule(&c.timer, now.Add(target.detector.Latency.Timeout(margin)))
@@ -152,7 +162,7 @@ func (c *call) selectTarget() *Session {
 	var best *Session
 	for _, candidate := range c.pool.sessions {
 		wasAsked := slices.ContainsFunc(c.attempts, func(sent attempt) bool { return sent.target == candidate })
-		if wasAsked || !candidate.IsResponsive() || !c.mayKnowBetter(candidate) {
+		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayKnowBetter(candidate) {
 			continue
 		}
 		if best == nil || cmp.Or(
@@ -252,14 +262,17 @@ func rankFailure(failure *apiv1.Error) int {
 func (c *call) fail(now clock.Instant) {
 	failure := c.failure
 	if failure == nil {
-		failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router: asked_count=%d", len(c.attempts)))
+		failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))
 	}
 	c.finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: failure}})
 }
 
 func (c *call) finish(now clock.Instant, reply *wirev1.ControllerMessage) {
 	c.isFinished = true
-	c.pool.callCount--
+	keyPrefix := token.KeyPrefix(c.Device.GetPublicKey())
+	if c.pool.pendingSizes[keyPrefix] -= c.size; c.pool.pendingSizes[keyPrefix] == 0 {
+		delete(c.pool.pendingSizes, keyPrefix)
+	}
 	c.pool.Timers.Cancel(&c.timer)
 	c.Finish(now, reply)
 }

@@ -65,7 +65,8 @@ type Pool struct {
 	lastRequestID uint64
 	// retryBudget is the number of calls that may ask a second controller although the first is alive.
 	retryBudget float64
-	callCount   int
+	// pendingSizes holds the size of the unfinished calls of each key, by token.KeyPrefix.
+	pendingSizes map[uint64]int
 	// waitingCalls have found no controller to ask.
 	waitingCalls []*call
 	// heartbeatHooks run at each heartbeat.
@@ -94,7 +95,7 @@ type Pool struct {
 func NewPool(now clock.Instant, environment *machine.Environment, options Options) *Pool {
 	p := &Pool{
 		Environment: environment, StateStore: options.State, handler: options.Handler, address: options.Address, clock: options.Clock,
-		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{},
+		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p

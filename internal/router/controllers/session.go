@@ -33,6 +33,8 @@ type ReplyHandler func(now clock.Instant, reply *wirev1.ControllerMessage)
 
 type pendingRequest struct {
 	sentAt clock.Instant
+	// size is 0 unless the request is a call's.
+	size int
 	// isTimed says that the request's latency is typical of a call.
 	isTimed bool
 	handle  ReplyHandler
@@ -49,6 +51,8 @@ type Session struct {
 	// which spreads the routers of a region over its controllers.
 	preference uint64
 	requests   ordered.Map[uint64, pendingRequest]
+	// pendingSize sums the sizes of requests.
+	pendingSize int
 
 	// status is nil until the controller has answered Hello.
 	status *wirev1.Status
@@ -94,6 +98,7 @@ func (s *Session) sendRequest(flow protocol.Flow, flags protocol.Flags, message 
 	s.pool.lastRequestID++
 	message.RequestId = s.pool.lastRequestID
 	s.requests.Set(message.RequestId, request)
+	s.pendingSize += request.size
 	s.conn.SendMessage(flow, flags, message)
 }
 
@@ -103,6 +108,7 @@ func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage
 		return
 	}
 	s.requests.Delete(reply.RequestId)
+	s.pendingSize -= request.size
 	if request.isTimed {
 		s.detector.Latency.Observe(now.Sub(request.sentAt))
 		s.sampledAt = now

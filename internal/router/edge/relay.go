@@ -21,11 +21,11 @@ func (d *Device) spendRequest(now clock.Instant) *apiv1.Error {
 	if identity := ids.Identity(d.identity.IdentityId); d.server.pool.IsBlocked(identity) {
 		return apierror.ToProto(apierror.New(apierror.PermissionDenied, "identity_id=%d is blocked", identity))
 	}
-	if d.account.pendingCount < maxPendingCount && d.account.requests.AllowN(toTime(now), 1) {
+	if d.account.requests.AllowN(toTime(now), 1) {
 		return nil
 	}
 	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond, Message: fmt.Sprintf(
-		"the identity is over its budget at this router: pending_count=%d limit=%d, requests a second limit=%d", d.account.pendingCount, maxPendingCount, requestRate)})
+		"the identity is over its budget at this router: limit=%d requests a second, burst=%d", requestRate, requestBurst)})
 }
 
 // relay sends the call's request to a controller, and answers the device with the error or with the result of convert.
@@ -34,10 +34,8 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 		d.replyError(requestID, refusal)
 		return
 	}
-	d.account.pendingCount++
-	call.Identity = ids.Identity(d.identity.IdentityId)
+	call.Device = d.identity
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
-		d.account.pendingCount--
 		switch failure := reply.GetError(); {
 		case d.isRemoved:
 		case failure != nil:
@@ -118,7 +116,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 		d.host = egress.NewHost(d.conn)
 		d.pendingBinds = map[uint64]*pendingBind{}
 	}
-	if d.account.pendingCount == 0 || len(d.pendingBinds) > egress.MaxTerminatorCount {
+	if len(d.pendingBinds) > 2*egress.MaxBindCount {
 		clear(d.pendingBinds)
 	}
 	pending := cmp.Or(d.pendingBinds[request.Binding], new(pendingBind))

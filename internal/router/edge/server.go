@@ -26,10 +26,8 @@ const (
 	// identity no longer has must not exhaust the limit of its successor.
 	maxConnectionCount = 256
 	// One key may cause requestRate requests to controllers a second, in bursts of requestBurst.
-	requestRate  = 1000
-	requestBurst = 2 * egress.MaxBindCount
-	// maxPendingCount bounds one key's relayed requests that are unanswered.
-	maxPendingCount    = 1024
+	requestRate        = 1000
+	requestBurst       = 2 * egress.MaxBindCount
 	maxDeviceBatchSize = 4096
 )
 
@@ -43,9 +41,8 @@ type Options struct {
 // account is what the connections of one key share.
 type account struct {
 	// devices is in order of connection.
-	devices      []*Device
-	requests     *rate.Limiter
-	pendingCount int
+	devices  []*Device
+	requests *rate.Limiter
 }
 
 // Server owns the device connections.

@@ -197,7 +197,7 @@ func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey,
 	client.dials[key] = started
 	minIndex := max(client.session.minIndex, client.session.index)
 	t.pool.Call(now, controllers.Call{
-		Need: controllers.NeedDial, MinIndex: minIndex, Identity: client.identity,
+		Need: controllers.NeedDial, MinIndex: minIndex, Device: client.device,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{
 			Device: client.device, Token: started.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding), MinIndex: minIndex,
 		}}},
