@@ -168,7 +168,7 @@ func (c *Controller) startServices() error {
 		return err
 	}
 	routers := gateway.New(gateway.Options{
-		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node,
+		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node, Blocks: blockRelay{blocks},
 		Audit: c.recordGatewayEvent, Logger: c.options.Logger,
 	})
 	c.gateway.Store(routers)
@@ -180,6 +180,15 @@ func (c *Controller) startServices() error {
 	registry := metrics.New(metrics.Sources{Store: c.store, Gateway: routers, Audit: c.audit, ReadStatus: c.api.BuildStatus})
 	c.api.ObserveRequest = registry.ObserveRequest
 	return c.startMetricsListener(registry.NewHandler())
+}
+
+// blockRelay keeps the gateway from importing the block package, which uses the disk.
+type blockRelay struct{ *block.Manager }
+
+// AcceptBlock implements gateway.BlockRelay. After an error the block is pending, and the router offers it again.
+func (r blockRelay) AcceptBlock(relayed *apiv1.PendingBlock) (isPending bool) {
+	settlement, _ := r.AcceptRelayed(relayed)
+	return settlement == block.Pending
 }
 
 func (c *Controller) recordGatewayEvent(event gateway.AuditEvent) {

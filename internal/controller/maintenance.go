@@ -39,7 +39,7 @@ func (c *Controller) runMaintenance() {
 		if lease.Check(lease.Write, c.Lease(), lease.Limits{}) != nil {
 			continue
 		}
-		for _, transaction := range []*apiv1.Transaction{c.buildAddressUpdate(), c.buildRecordBatch()} {
+		for _, transaction := range []*apiv1.Transaction{c.buildAddressUpdate(), c.gateway.Load().BuildRecordBatch(maxRecordBatchSize)} {
 			if len(transaction.Puts) == 0 {
 				continue
 			}
@@ -70,17 +70,6 @@ func (c *Controller) buildAddressUpdate() *apiv1.Transaction {
 		return store.Put()
 	}
 	return store.Put(&apiv1.Controller{Id: member.Id, Name: member.Name, Region: member.Region, Address: c.options.Config.AdvertiseAddress})
-}
-
-func (c *Controller) buildRecordBatch() *apiv1.Transaction {
-	transaction := &apiv1.Transaction{}
-	for _, record := range c.gateway.Load().ListProvisionalRecords(maxRecordBatchSize) {
-		// One host's invalid instance must not fail the batch.
-		if object := store.NewObject(record); store.ValidateObject(object) == nil {
-			transaction.Puts = append(transaction.Puts, object)
-		}
-	}
-	return transaction
 }
 
 // shareBlocks uses a connection of its own, because calls are rare.

@@ -4,24 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// maxDirectoryRouters bounds the routers that a Directory lists unasked.
-	maxDirectoryRouters = 16
-	maxNamedRouters     = 64
-)
+// maxNamedRouters bounds GetDirectoryRequest.router_ids.
+const maxNamedRouters = 64
 
 // decideWithCatchUp runs decide. A controller behind minIndex may grant, but
 // repeats a denial at minIndex or answers STALE_REPLICA.
@@ -95,7 +89,7 @@ func (s *Server) GetDirectory(ctx context.Context, request *apiv1.GetDirectoryRe
 		if len(request.RouterIds) > maxNamedRouters {
 			return nil, apierror.New(apierror.InvalidArgument, "router_ids has %d entries, expected at most %d", len(request.RouterIds), maxNamedRouters)
 		}
-		directory := s.buildDirectory(current.snapshot, peer.Role, peer.ID, request.Routers)
+		directory := s.buildDirectory(peer.Role, peer.ID, request.Routers)
 		directory.RouterNames = map[uint32]string{}
 		for _, id := range request.RouterIds {
 			directory.RouterNames[id] = formatRouterName(current.snapshot, ids.Router(id))
@@ -107,11 +101,11 @@ func (s *Server) GetDirectory(ctx context.Context, request *apiv1.GetDirectoryRe
 // RenewCertificate implements DeviceService.
 func (s *Server) RenewCertificate(ctx context.Context, request *apiv1.RenewCertificateRequest) (*apiv1.RenewCertificateResponse, error) {
 	return decideWithCatchUp(ctx, s, request.MinIndex, func(peer pki.Peer) (*apiv1.RenewCertificateResponse, error) {
-		reply, err := s.Gateway.Renew(ctx, peer)
+		reply, err := s.Gateway.Renew(ctx, peer, readAccess(ctx).idToken)
 		if err != nil {
 			return nil, err
 		}
-		return &apiv1.RenewCertificateResponse{Chain: reply.Chain, Directory: s.buildDirectory(s.Store.Current(), peer.Role, peer.ID, nil)}, nil
+		return &apiv1.RenewCertificateResponse{Chain: reply.Chain, Directory: s.buildDirectory(peer.Role, peer.ID, nil)}, nil
 	})
 }
 
@@ -123,57 +117,10 @@ func listControllerAddresses(snapshot *store.Snapshot) []string {
 	return addresses
 }
 
-func (s *Server) buildDirectory(snapshot *store.Snapshot, role pki.Role, id uint32, requestedRouters []string) *apiv1.Directory {
-	directory := &apiv1.Directory{
-		Index: snapshot.Index(), Controllers: listControllerAddresses(snapshot),
-		Roots: snapshot.Settings().GetRoots(), RevokedIssuers: snapshot.Settings().GetRevokedIssuers(),
+func (s *Server) buildDirectory(role pki.Role, id uint32, requestedRouters []string) *apiv1.Directory {
+	if role != pki.RoleIdentity {
+		id = 0
 	}
-	if role == pki.RoleIdentity {
-		directory.Routers = s.selectRouters(snapshot, ids.Identity(id), requestedRouters)
-	}
-	return directory
-}
-
-// selectRouters prefers routers that are online, not draining and not transit.
-// Ties break by a hash of both IDs, which spreads identities evenly and is stable.
-func (s *Server) selectRouters(snapshot *store.Snapshot, identity ids.Identity, requested []string) []*apiv1.RouterAddress {
-	type candidate struct {
-		name, address string
-		penalty       int
-		hash          uint64
-	}
-	var candidates []candidate
 	current := s.Gateway.ReadState()
-	committed, found := current.Snapshot.Identity(identity)
-	if !found {
-		return nil
-	}
-	for _, presence := range s.Gateway.ListRouters() {
-		router := snapshot.Router(presence.ID)
-		if presence.Address == "" || !current.Allows(&decision.Access{Client: decision.NewParty(&committed), Ingress: presence.ID}) {
-			continue
-		}
-		entry := candidate{name: router.GetName(), address: presence.Address, hash: protocol.HashCircuit(uint64(identity)<<32 | uint64(presence.ID))}
-		switch {
-		case !presence.Alive:
-			entry.penalty = 3
-		case router.GetDraining():
-			entry.penalty = 2
-		case router.GetTransit():
-			entry.penalty = 1
-		}
-		candidates = append(candidates, entry)
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(a.penalty-b.penalty, cmp.Compare(a.hash, b.hash)) })
-	isRequested := make(map[string]bool, len(requested))
-	for _, name := range requested {
-		isRequested[name] = true
-	}
-	var selected []*apiv1.RouterAddress
-	for index, entry := range candidates {
-		if index < maxDirectoryRouters || isRequested[entry.name] {
-			selected = append(selected, &apiv1.RouterAddress{Name: entry.name, Address: entry.address})
-		}
-	}
-	return selected
+	return s.Gateway.BuildDirectory(&current, ids.Identity(id), requestedRouters)
 }

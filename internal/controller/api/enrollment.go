@@ -146,7 +146,7 @@ func (s *Server) Enroll(ctx context.Context, request *apiv1.EnrollRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(current.snapshot, subject.Role, subject.ID, nil)}, nil
+	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(subject.Role, subject.ID, nil)}, nil
 }
 
 // commitEnrollment evaluates the request before proposing it, so that an

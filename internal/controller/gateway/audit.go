@@ -40,8 +40,11 @@ func (g *Gateway) emitAudit(event AuditEvent) {
 	}
 }
 
-// auditDecision reports logins and denials. It does not retain service, which may alias a frame.
+// auditDecision reports logins and denials.
 func (g *Gateway) auditDecision(state *decision.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
+	if err == nil && kind != operationLogin {
+		return
+	}
 	event := AuditEvent{Kind: AuditDenial, Operation: operationNames[kind], Router: routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
 	case code == 0 && kind == operationLogin:

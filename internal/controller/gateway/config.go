@@ -57,8 +57,8 @@ func (g *Gateway) invalidateConfigs() {
 }
 
 func (c *connection) pushConfig() {
-	c.configMutex.Lock()
-	defer c.configMutex.Unlock()
+	c.pushMutex.Lock()
+	defer c.pushMutex.Unlock()
 	g := c.gateway
 	state := g.authority.ReadState()
 	if state.CheckLease(lease.Maintain) != nil {

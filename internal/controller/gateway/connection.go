@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"sync"
@@ -14,13 +15,16 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
 	maxFrameSize = 4 << 20
-	maxQueueSize = 4 << 20
+	maxQueueSize = 64 << 20
+	// maxReplyBacklog is the size of the send queue from which large replies are refused.
+	maxReplyBacklog = 2 << 20
 	// maxUnverifiedSize bounds what is decoded for a peer whose key is not committed.
 	maxUnverifiedSize = 4 << 10
 	maxAddressLength  = 512
@@ -28,23 +32,10 @@ const (
 	flushTimeout = time.Second
 )
 
-// ingress holds what outlives one control connection of a router.
-type ingress struct {
-	id ids.Router
-
-	// A decision reads its decision.State and records its circuit under one hold of
-	// mutex, so a sweep either sees the record or preceded that state.
-	mutex sync.Mutex
-	table *circuit.Table
-	// conn is nil while the router is disconnected.
-	conn           *connection
-	disconnectedAt clock.Instant
-}
-
 // connection is one router's control connection.
 type connection struct {
 	gateway *Gateway
-	wire    *wire.Conn
+	wire    *transport.Conn
 	peer    pki.Peer
 	id      ids.Router
 	metrics *metricsShard
@@ -54,66 +45,93 @@ type connection struct {
 	ingress  *ingress
 	reporter *routing.Reporter
 
-	dialLane, repairLane, loginLane, lookupLane, backgroundLane schedule.Lane
+	// incarnation and address are those of the Hello.
+	incarnation ids.Incarnation
+	address     string
+	// lifetime ends with the connection.
+	lifetime context.Context
 
-	// silentTickCount belongs to the status loop.
+	lanes [schedule.ClassCount]schedule.Lane
+	// reportLane keeps circuit reports in order.
+	reportLane schedule.Lane
+	budgets    budgets
+
+	// silentTickCount belongs to the status loop, and so does cursor after the Hello.
 	silentTickCount int
+	cursor          changeCursor
 
-	// configMutex precedes the locks of routing.Network.
-	configMutex sync.Mutex
-	sentConfig  configDigest
+	// pushMutex guards what was last pushed. It precedes the locks of routing.Network.
+	pushMutex     sync.Mutex
+	sentConfig    configDigest
+	hasSentBlocks bool
 }
 
-// ServeConn serves a connection that negotiated wire.ProtocolControl, until it ends.
-func (g *Gateway) ServeConn(transport *tls.Conn) {
+// ServeConn serves a connection that negotiated protocol.Control, until it ends.
+func (g *Gateway) ServeConn(secured *tls.Conn) {
+	lifetime, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	conn := &connection{
 		gateway:    g,
-		wire:       wire.NewConn(transport, wire.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
-		dialLane:   schedule.Lane{Ordered: true},
-		repairLane: schedule.Lane{Ordered: true},
+		wire:       transport.NewConn(secured, transport.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
+		lifetime:   lifetime,
+		reportLane: schedule.Lane{Ordered: true},
 	}
-	err := conn.acceptHello(transport)
+	err := conn.acceptHello(secured)
 	if err == nil {
 		err = conn.readMessages()
 		g.unregister(conn)
 	}
 	g.logger.Debug("control connection ended", "router", conn.peer.Name, "error", err)
-	if errors.Is(err, wire.ErrFrameTooLarge) {
+	if errors.Is(err, transport.ErrFrameTooLarge) {
 		err = apierror.New(apierror.InvalidArgument, "%v", err)
 	}
 	if _, coded := errors.AsType[*apierror.Error](err); coded {
 		conn.refuse(err)
-	} else {
-		conn.wire.Close()
+		conn.discardFrames()
 	}
+	conn.wire.Close()
 }
 
 func (c *connection) refuse(reason error) {
-	c.gateway.logger.Warn("refused a control connection", "router", c.peer.Name, "error", reason)
+	// checkDuplicate logs its own refusals, at a bounded rate.
+	if apierror.CodeOf(reason) != apierror.Conflict {
+		c.gateway.logger.Warn("refused a control connection", "router", c.peer.Name, "error", reason)
+	}
 	c.send(newErrorMessage(0, reason))
 	c.wire.CloseAfterFlush(flushTimeout)
 }
 
+// discardFrames reads until the connection is closed, because the flush needs the peer's acknowledgments.
+func (c *connection) discardFrames() {
+	for {
+		if _, err := c.wire.ReadFrame(); err != nil {
+			return
+		}
+	}
+}
+
 // send ignores errors: a failed send closes the connection, and the reader sees that.
-func (c *connection) send(message *wirev1.ControllerMessage) { _ = c.wire.SendMessage(message) }
+func (c *connection) send(message *wirev1.ControllerMessage) {
+	_ = c.wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, message)
+}
 
 func newErrorMessage(requestID uint64, err error) *wirev1.ControllerMessage {
 	return &wirev1.ControllerMessage{RequestId: requestID, Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(err)}}
 }
 
-func (c *connection) acceptHello(transport *tls.Conn) (err error) {
-	if c.peer, err = pki.ReadPeer(transport.ConnectionState()); err != nil || c.peer.Role != pki.RoleRouter {
+func (c *connection) acceptHello(secured *tls.Conn) (err error) {
+	if c.peer, err = pki.ReadPeer(secured.ConnectionState()); err != nil || c.peer.Role != pki.RoleRouter {
 		return apierror.New(apierror.Unauthenticated, "a control connection needs a router certificate")
 	}
 	g := c.gateway
 	c.id, c.metrics = ids.Router(c.peer.ID), g.metrics.selectShard(c.peer.ID)
-	timeout := time.AfterFunc(wire.HandshakeTimeout, c.wire.Close)
-	_, payload, err := c.wire.ReadFrame()
+	timeout := time.AfterFunc(transport.HandshakeTimeout, c.wire.Close)
+	frame, err := c.wire.ReadFrame()
 	if timeout.Stop(); err != nil {
 		return err
 	}
 	var message wirev1.RouterMessage
-	if len(payload) > maxUnverifiedSize || message.UnmarshalVT(payload) != nil || message.GetHello() == nil {
+	if len(frame.Payload) > maxUnverifiedSize || message.UnmarshalVT(frame.Payload) != nil || message.GetHello() == nil {
 		return apierror.New(apierror.InvalidArgument, "the first message must be a Hello of at most %d bytes", maxUnverifiedSize)
 	}
 	hello := message.GetHello()
@@ -121,15 +139,27 @@ func (c *connection) acceptHello(transport *tls.Conn) (err error) {
 		return apierror.New(apierror.InvalidArgument, "the address is too long or not UTF-8: length=%d limit=%d", len(hello.Address), maxAddressLength)
 	}
 	state := g.authority.ReadState()
-	if _, err = state.AuthenticateRouter(c.peer); err != nil && state.Status.Ready {
+	_, err = state.AuthenticateRouter(c.peer)
+	if err != nil && state.Status.Ready {
 		return err
 	}
+	isVerified := err == nil
+	if isVerified {
+		if err := c.checkDuplicate(hello); err != nil {
+			return err
+		}
+	}
+	c.incarnation = ids.Incarnation(hello.Incarnation)
+	c.address = hello.Address
+	c.cursor.index = hello.ChangesIndex
+	_, _, c.cursor.sequence = g.changes.listSince(0)
 	g.witness.ObserveRouter(c.id, hello.Witness)
 	g.network.SetRouters(g.store)
-	c.send(g.buildStatus(&state))
-	if err := g.register(c, hello, err == nil); err != nil {
+	g.sendStatus([]*connection{c})
+	if err := g.register(c, hello, isVerified); err != nil {
 		return err
 	}
+	c.pushBlocks()
 	c.pushConfig()
 	return nil
 }
@@ -146,8 +176,7 @@ func (g *Gateway) register(conn *connection, hello *wirev1.Hello, verified bool)
 	if !verified {
 		return nil
 	}
-	incarnation := ids.Incarnation(hello.Incarnation)
-	reporter, addressChanged := g.network.Connect(conn.id, incarnation, hello.Address)
+	reporter, addressChanged := g.network.Connect(conn.id, hello, conn.wire.LastReceived)
 	if reporter == nil {
 		return nil
 	}
@@ -165,8 +194,8 @@ func (g *Gateway) register(conn *connection, hello *wirev1.Hello, verified bool)
 	if router.conn != nil {
 		router.conn.wire.Close()
 	}
-	if router.conn = conn; router.table == nil || router.table.Incarnation() != incarnation {
-		router.table = circuit.NewTable(conn.id, incarnation)
+	if router.conn = conn; router.table == nil || router.table.Incarnation() != conn.incarnation {
+		router.table = circuit.NewTable(conn.id, conn.incarnation)
 	}
 	return nil
 }
@@ -181,7 +210,11 @@ func (g *Gateway) unregister(conn *connection) {
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
 		if router.conn == conn {
-			router.conn, router.disconnectedAt = nil, clock.ReadProcessClock()
+			router.conn = nil
+			router.disconnectedAt = clock.ReadProcessClock()
+			if g.observer != nil {
+				g.observer.ObserveDisconnect(conn.id)
+			}
 		}
 	}
 }
@@ -189,15 +222,15 @@ func (g *Gateway) unregister(conn *connection) {
 // readMessages applies reports itself, so they never wait behind requests.
 func (c *connection) readMessages() error {
 	for {
-		frameType, payload, err := c.wire.ReadFrame()
+		frame, err := c.wire.ReadFrame()
 		if err != nil {
 			return err
 		}
-		if frameType != wire.FrameMessage || c.ingress == nil && len(payload) > maxUnverifiedSize {
+		if frame.Type != protocol.FrameMessage || c.ingress == nil && len(frame.Payload) > maxUnverifiedSize {
 			continue
 		}
 		received := &request{conn: c, arrivedAt: c.wire.LastReceived()}
-		if err := received.message.UnmarshalVT(payload); err != nil {
+		if err := received.message.UnmarshalVT(frame.Payload); err != nil {
 			return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)
 		}
 		if c.ingress == nil {
@@ -207,9 +240,11 @@ func (c *connection) readMessages() error {
 		switch body := received.message.Body.(type) {
 		case *wirev1.RouterMessage_Heartbeat:
 			c.reporter.ReportLoad(body.Heartbeat)
-			if requestID := received.message.RequestId; requestID != 0 {
-				_ = c.wire.SendMessage(&wirev1.ControllerMessage{RequestId: requestID})
-			}
+			c.observeEpoch(ids.Epoch(body.Heartbeat.Epoch))
+			received.batch = c.wire.ReaderBatch()
+			err = received.sendReply(&wirev1.ControllerMessage{})
+		case *wirev1.RouterMessage_Devices:
+			c.observeDevices(body.Devices)
 		case *wirev1.RouterMessage_Links:
 			err = c.reporter.ReportLinks(body.Links)
 		case *wirev1.RouterMessage_Presence:
@@ -217,10 +252,22 @@ func (c *connection) readMessages() error {
 		case *wirev1.RouterMessage_Witness:
 			c.gateway.deliverWitnessReport(c, body.Witness)
 		default:
-			received.submit(len(payload))
+			received.submit(len(frame.Payload))
 		}
 		if err != nil {
 			c.gateway.logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)
 		}
+	}
+}
+
+// observeDevices holds the ingress's mutex, so that a replaced connection reports nothing more.
+func (c *connection) observeDevices(report *wirev1.DeviceReport) {
+	if c.gateway.observer == nil {
+		return
+	}
+	c.ingress.mutex.Lock()
+	defer c.ingress.mutex.Unlock()
+	if c.ingress.conn == c {
+		c.gateway.observer.ObserveDevices(c.id, report)
 	}
 }

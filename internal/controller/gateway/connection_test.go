@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -11,7 +12,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -19,7 +21,7 @@ import (
 func TestLocalPathImportsNeitherConsensusNorStorage(t *testing.T) {
 	dependencies := strings.Fields(string(must(exec.Command("go", "list", "-deps", ".").Output())))
 	if !slices.Contains(dependencies, "github.com/wirrin-logistics/holdfast/internal/controller/decision") {
-		t.Fatalf("dependencies = %v, expected the auth package among them", dependencies)
+		t.Fatalf("dependencies = %v, expected the decision package among them", dependencies)
 	}
 	for _, dependency := range dependencies {
 		for _, forbidden := range []string{"controller/consensus", "proto/holdfast/peer", "go.etcd.io/", "cockroachdb/pebble"} {
@@ -40,12 +42,12 @@ func TestConnectionRefusals(t *testing.T) {
 	connectAs(pki.RoleIdentity, ingressID).expectClose("device certificate", apierror.Unauthenticated)
 
 	router := f.connectRouter(ingressID)
-	_ = router.conn.Send(wire.FrameMessage, []byte{0xff})
+	_ = router.conn.Send(nil, protocol.Flow{}, protocol.FrameMessage, 0, []byte{0xff})
 	router.expectClose("malformed message", apierror.InvalidArgument)
 
 	// The close discards unread bytes, so TCP may reset the connection before the reason arrives.
 	router = f.connectRouter(ingressID)
-	_ = router.conn.Send(wire.FrameMessage, make([]byte, maxFrameSize+1))
+	_ = router.conn.Send(nil, protocol.Flow{}, protocol.FrameMessage, 0, make([]byte, maxFrameSize+1))
 	router.receive(func(*wirev1.ControllerMessage) bool { return false })
 
 	router = f.connectRouter(secondTransitID)
@@ -55,10 +57,10 @@ func TestConnectionRefusals(t *testing.T) {
 
 func TestSilentConnectionIsClosed(t *testing.T) {
 	f := newFixture(t)
-	transport := must(wire.DialTLS(t.Context(), wire.TCP{}, f.address, f.routerKeys[ingressID].ClientTLS(wire.ProtocolControl, pki.RoleController)))
-	conn := wire.NewConn(transport, wire.Limits{MaxQueueSize: maxQueueSize})
+	secured := must(transport.DialTLS(t.Context(), transport.TCP{}, f.address, f.routerKeys[ingressID].ClientTLS(protocol.Control, pki.RoleController)))
+	conn := transport.NewConn(secured, transport.Limits{MaxQueueSize: maxQueueSize})
 	defer conn.Close()
-	_ = conn.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
+	_ = conn.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
 	f.connectRouter(egressID)
 	f.waitUntil("both routers are connected", func() bool { return f.gateway.Stats().ConnectedRouters == 2 })
 	f.waitUntil("only the silent router is disconnected", func() bool {
@@ -134,14 +136,105 @@ func TestViews(t *testing.T) {
 	if explanation := f.gateway.ExplainRoute([]ids.Router{ingressID}, serviceID); explanation.Err != nil || len(explanation.Path) != 3 || explanation.OnlineCount != 1 {
 		t.Errorf("explanation = %+v", explanation)
 	}
-	records := f.gateway.ListProvisionalRecords(10)
-	if len(records) != 1 || records[0].HostId != hostID {
+	records := f.gateway.BuildRecordBatch(10).Puts
+	if len(records) != 1 || records[0].GetTerminatorRecord().HostId != hostID {
 		t.Fatalf("records = %v, expected the host's", records)
 	}
 	f.apply(store.Put(records[0]))
-	if records = f.gateway.ListProvisionalRecords(10); len(records) != 0 {
+	if records = f.gateway.BuildRecordBatch(10).Puts; len(records) != 0 {
 		t.Errorf("records = %v, expected none after the commit", records)
 	}
 	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "bind"))
 	f.expectError("explanation without a bind policy", f.gateway.ExplainRoute([]ids.Router{ingressID}, serviceID).Err, apierror.NoTerminator)
+}
+
+func TestRecordsOfOneHostAreBounded(t *testing.T) {
+	f := newFixture(t)
+	_, egress := f.connectNetwork()
+	countRecords := func() int {
+		f.apply(f.gateway.BuildRecordBatch(1000))
+		return f.store.Current().Count(apiv1.Kind_KIND_TERMINATOR_RECORD)
+	}
+	for i := range maxRecordsPerHost - 1 {
+		egress.announce(f.newPresence(fmt.Sprint("instance-", i)))
+	}
+	countRecords()
+	withdrawn := f.newPresence("a")
+	withdrawn.Online = false
+	egress.announce(withdrawn, f.newPresence("b"), f.newPresence("c"))
+	if count := countRecords(); count != maxRecordsPerHost || f.store.Current().HasTerminatorRecord(serviceID, hostID, egressID, "a") {
+		t.Errorf("record_count=%d, expected %d without the withdrawn instance", count, maxRecordsPerHost)
+	}
+	if transaction := f.gateway.BuildRecordBatch(1000); len(transaction.Puts) != 0 {
+		t.Errorf("at the limit, transaction = %v", transaction)
+	}
+}
+
+func TestDuplicateRouterIsRefusedAndNamed(t *testing.T) {
+	f := newFixture(t)
+	original := f.connectRouter(ingressID)
+	original.answersWitness.Store(true)
+	// A busy machine may delay the original's heartbeat or answer. It then reconnects, as a real router does.
+	f.waitUntil("the duplicate is refused", func() bool {
+		clone := f.openConnection(f.routerKeys[ingressID], 5)
+		first := clone.receive(func(message *wirev1.ControllerMessage) bool { return message.GetWitness() == nil })
+		if first.GetError() == nil {
+			original = f.connectRouter(ingressID)
+			original.answersWitness.Store(true)
+			return false
+		}
+		f.expectError("duplicate", apierror.FromProto(first.GetError()), apierror.Conflict)
+		return true
+	})
+	original.synchronize()
+	if status := f.gateway.ListRouters()[0]; status.Incarnation != ingressID*incarnationMultiplier || status.DuplicateAddress == "" {
+		t.Errorf("status = %+v, expected the original and the address of the duplicate", status)
+	}
+	original.answersWitness.Store(false)
+	f.openConnection(f.routerKeys[ingressID], 6).synchronize()
+}
+
+func TestBlocksTravelThroughRouters(t *testing.T) {
+	f := newFixture(t)
+	ingress, egress := f.connectRouter(ingressID), f.connectRouter(egressID)
+	signed := &wirev1.RelayedBlock{IdentityId: deviceID, SignedBlock: must((&apiv1.PendingBlock{IdentityId: deviceID, Signature: []byte{1}}).MarshalVT())}
+	offered := &wirev1.BlockList{Blocks: []*wirev1.RelayedBlock{
+		signed,
+		{IdentityId: hostID, SignedBlock: must((&apiv1.PendingBlock{IdentityId: hostID}).MarshalVT())},
+		{IdentityId: otherID, SignedBlock: signed.SignedBlock},
+	}}
+	expected := &wirev1.BlockList{Blocks: offered.Blocks[:1], Index: 1}
+	if reply := must(ingress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Blocks{Blocks: offered}})).GetBlocks(); !reply.EqualVT(expected) {
+		t.Errorf("reply = %v, expected only the signed block", reply)
+	}
+	for _, router := range []*testRouter{egress, f.connectRouter(firstTransitID)} {
+		if pushed := router.receive(func(message *wirev1.ControllerMessage) bool { return message.GetBlocks() != nil }).GetBlocks(); !pushed.EqualVT(expected) {
+			t.Errorf("router %d received %v, expected %v", router.id, pushed, expected)
+		}
+	}
+}
+
+func TestDirectoryThroughARouter(t *testing.T) {
+	f := newFixture(t)
+	ingress, _ := f.connectNetwork()
+	lookUp := func(identity uint32, digest []byte) (*wirev1.LookupReply, *apiv1.Directory) {
+		request := &wirev1.LookupRequest{Device: f.describeDevice(identity), Directory: true, Digest: digest}
+		reply, directory := must(ingress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: request}})).GetLookup(), &apiv1.Directory{}
+		if err := directory.UnmarshalVT(reply.View); err != nil {
+			t.Fatal(err)
+		}
+		return reply, directory
+	}
+	first, directory := lookUp(deviceID, nil)
+	if _, hosts := lookUp(hostID, nil); len(directory.Routers) != 1 || directory.Routers[0].Address != "ingress:1" || len(hosts.Routers) != 2 {
+		t.Errorf("the device has %v and the host %v, expected only the routers that each may use", directory.Routers, hosts.Routers)
+	}
+	f.apply(store.Put(&apiv1.Identity{Name: "unrelated"}))
+	if unchanged, _ := lookUp(deviceID, first.Digest); len(unchanged.View) != 0 {
+		t.Error("an unchanged directory was sent again")
+	}
+	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "use-ingress"))
+	if _, directory = lookUp(deviceID, first.Digest); len(directory.Routers) != 0 || len(directory.Controllers) != 1 {
+		t.Errorf("without a policy, directory = %v", directory)
+	}
 }

@@ -16,8 +16,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/token"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -25,11 +26,11 @@ import (
 const (
 	testTimeout = 20 * time.Second
 
-	ingressID, egressID                = 1, 2
-	firstTransitID, secondTransitID    = 3, 4
-	deviceID, hostID, otherID          = 1, 2, 3
-	serviceID, hostedServiceID         = 1, 2
-	testBinding, incarnationMultiplier = 77, 1000
+	ingressID, egressID             = 1, 2
+	firstTransitID, secondTransitID = 3, 4
+	deviceID, hostID, otherID       = 1, 2, 3
+	serviceID, hostedServiceID      = 1, 2
+	incarnationMultiplier           = 1000
 )
 
 var (
@@ -39,18 +40,21 @@ var (
 
 // fixture is a gateway on loopback with a real store, and a lease that the test sets.
 type fixture struct {
-	t          *testing.T
-	gateway    *Gateway
-	store      *store.Store
-	controller *pki.Credentials
-	address    string
-	status     atomic.Pointer[lease.Status]
-	keys       map[uint32]ed25519.PrivateKey
-	routerKeys map[uint32]*pki.Credentials
+	t           *testing.T
+	gateway     *Gateway
+	store       *store.Store
+	controller  *pki.Credentials
+	address     string
+	status      atomic.Pointer[lease.Status]
+	commitIndex atomic.Uint64
+	keys        map[uint32]ed25519.PrivateKey
+	routerKeys  map[uint32]*pki.Credentials
 
-	mutex     sync.Mutex
-	witnessed []*wirev1.DiskCounter
-	events    []AuditEvent
+	mutex         sync.Mutex
+	witnessed     []*wirev1.DiskCounter
+	events        []AuditEvent
+	blocks        []*apiv1.PendingBlock
+	blocksChanged chan struct{}
 }
 
 func (f *fixture) Status() lease.Status               { return *f.status.Load() }
@@ -61,6 +65,33 @@ func (f *fixture) ObserveRouter(_ ids.Router, report *wirev1.WitnessReport) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.witnessed = append(f.witnessed, report.GetGreatestCounter())
+}
+
+func (f *fixture) ReadProgress() (bool, uint64) { return true, f.commitIndex.Load() }
+
+func (f *fixture) ListSigned() []*apiv1.PendingBlock {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.blocks
+}
+
+func (f *fixture) Changed() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.blocksChanged
+}
+
+// AcceptBlock treats any block with a signature as valid.
+func (f *fixture) AcceptBlock(block *apiv1.PendingBlock) bool {
+	if len(block.Signature) == 0 {
+		return false
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.blocks = append(f.blocks, block)
+	close(f.blocksChanged)
+	f.blocksChanged = make(chan struct{})
+	return true
 }
 
 func (f *fixture) recordAudit(event AuditEvent) {
@@ -87,7 +118,7 @@ func selectNames(names ...string) *apiv1.Selector { return &apiv1.Selector{Names
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, store: store.New(), keys: map[uint32]ed25519.PrivateKey{}, routerKeys: map[uint32]*pki.Credentials{}}
+	f := &fixture{t: t, store: store.New(), blocksChanged: make(chan struct{}), keys: map[uint32]ed25519.PrivateKey{}, routerKeys: map[uint32]*pki.Credentials{}}
 	f.controller = must(must(pki.NewRoot(testTime)).IssueController(1, "c1", []string{"127.0.0.1"}, testTime))
 	f.setLease(0, 0)
 	all := &apiv1.Selector{All: true}
@@ -96,7 +127,7 @@ func newFixture(t *testing.T) *fixture {
 			ExchangeKey: f.controller.ExchangeKey().PublicKey().Bytes(), IssuerKey: f.controller.Issuer.PublicKey(), SigningKeys: f.listSigningKeys(1)},
 		&apiv1.Service{Id: serviceID, Name: "wms"},
 		&apiv1.Service{Id: hostedServiceID, Name: "legacy", CloseOnSessionExpiry: true},
-		&apiv1.Terminator{Name: "legacy-1", Service: "legacy", Router: "egress", Target: "127.0.0.1:1"},
+		&apiv1.Terminator{Id: 1, Name: "legacy-1", Service: "legacy", Router: "egress", Target: "127.0.0.1:1"},
 		&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: &apiv1.Selector{AnyOf: []string{"device"}}, Services: all},
 		&apiv1.Policy{Name: "bind", Action: apiv1.Action_ACTION_BIND, Identities: selectNames("host"), Services: selectNames("wms")},
 		&apiv1.Policy{Name: "use-ingress", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: all, Routers: selectNames("ingress")},
@@ -113,10 +144,10 @@ func newFixture(t *testing.T) *fixture {
 			PublicKey: credentials.PublicKey(), ExchangeKey: credentials.ExchangeKey().PublicKey().Bytes()})
 	}
 	f.apply(store.Put(objects...))
-	f.gateway = New(Options{Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Audit: f.recordAudit, Logger: slog.New(slog.DiscardHandler)})
-	listener := must(wire.TCP{}.Listen("127.0.0.1:0"))
+	f.gateway = New(Options{Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Blocks: f, Audit: f.recordAudit, Logger: slog.New(slog.DiscardHandler)})
+	listener := must(transport.TCP{}.Listen("127.0.0.1:0"))
 	f.address = listener.Addr().String()
-	go wire.ServeTLS(wire.ReplyListener{Listener: listener}, f.controller.ServerTLS(wire.ProtocolControl), f.gateway.ServeConn)
+	go transport.ServeTLS(listener, f.controller.ServerTLS(protocol.Control), f.gateway.ServeConn)
 	t.Cleanup(func() {
 		_ = listener.Close()
 		f.gateway.Close()
@@ -165,33 +196,38 @@ func (f *fixture) expectError(description string, err, expected error) {
 type testRouter struct {
 	*fixture
 	id       uint32
-	conn     *wire.Conn
+	conn     *transport.Conn
 	messages chan *wirev1.ControllerMessage
 	// skipped holds the messages that receive has passed over.
-	skipped       []*wirev1.ControllerMessage
-	lastRequestID uint64
+	skipped        []*wirev1.ControllerMessage
+	lastRequestID  uint64
+	answersWitness atomic.Bool
+	// digest is that of the circuits which report has opened.
+	digest uint64
 }
 
 func (f *fixture) openConnection(credentials *pki.Credentials, incarnation uint64) *testRouter {
-	transport := must(wire.DialTLS(f.t.Context(), wire.TCP{}, f.address, credentials.ClientTLS(wire.ProtocolControl, pki.RoleController)))
+	secured := must(transport.DialTLS(f.t.Context(), transport.TCP{}, f.address, credentials.ClientTLS(protocol.Control, pki.RoleController)))
 	router := &testRouter{
-		fixture: f, id: credentials.ID, messages: make(chan *wirev1.ControllerMessage, 1024),
-		conn: wire.NewConn(transport, wire.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
+		fixture: f, id: credentials.ID, messages: make(chan *wirev1.ControllerMessage, 1<<14),
+		conn: transport.NewConn(secured, transport.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
 	}
 	f.t.Cleanup(router.conn.Close)
 	router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{
-		Incarnation: incarnation, Address: credentials.Name + ":1", Witness: &wirev1.WitnessReport{GreatestCounter: &wirev1.DiskCounter{Counter: 9}},
+		Incarnation: incarnation, ChangesIndex: 1, Address: credentials.Name + ":1", Witness: &wirev1.WitnessReport{GreatestCounter: &wirev1.DiskCounter{Counter: 9}},
 	}}})
 	go func() {
 		defer close(router.messages)
 		for {
-			_, payload, err := router.conn.ReadFrame()
 			message := &wirev1.ControllerMessage{}
-			if err != nil || message.UnmarshalVT(payload) != nil {
+			if router.conn.ReadMessage(message) != nil {
 				return
 			}
 			if message.GetStatus() != nil {
 				router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: &wirev1.Heartbeat{}}})
+			}
+			if request := message.GetWitness(); request != nil && router.answersWitness.Load() {
+				router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Witness{Witness: &wirev1.WitnessReport{Nonce: request.Nonce}}})
 			}
 			router.messages <- message
 		}
@@ -206,7 +242,7 @@ func (f *fixture) connectRouter(id uint32, peers ...uint32) *testRouter {
 		report.Links = append(report.Links, &wirev1.LinkState{PeerId: peer, Up: true, RoundTripUs: 500, PeerIncarnation: uint64(peer) * incarnationMultiplier})
 	}
 	router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: report}})
-	router.readDigest()
+	router.synchronize()
 	return router
 }
 
@@ -215,15 +251,13 @@ func (f *fixture) connectNetwork() (ingress, egress *testRouter) {
 	f.connectRouter(firstTransitID, ingressID, egressID, secondTransitID)
 	f.connectRouter(secondTransitID, ingressID, egressID, firstTransitID)
 	ingress, egress = f.connectRouter(ingressID, firstTransitID, secondTransitID), f.connectRouter(egressID, firstTransitID, secondTransitID)
-	egress.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: true, Terminators: []*wirev1.Presence{
-		{ServiceId: serviceID, HostId: hostID, HostKey: getPublicKey(f.keys[hostID]), Instance: "a", Binding: testBinding, Online: true},
-		{ServiceId: hostedServiceID, Instance: "legacy-1", Online: true},
-	}}}})
-	egress.readDigest()
+	egress.announce(f.newPresence("a"), f.newHostedPresence())
 	return ingress, egress
 }
 
-func (r *testRouter) send(message *wirev1.RouterMessage) { _ = r.conn.SendMessage(message) }
+func (r *testRouter) send(message *wirev1.RouterMessage) {
+	_ = r.conn.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, message)
+}
 
 // receive returns the first unconsumed message that matches, or nil once the connection has ended.
 func (r *testRouter) receive(matches func(*wirev1.ControllerMessage) bool) *wirev1.ControllerMessage {
@@ -267,9 +301,46 @@ func (r *testRouter) call(request *wirev1.RouterMessage) (*wirev1.ControllerMess
 	return reply, apierror.FromProto(reply.GetError())
 }
 
-// readDigest also waits until every earlier report has been applied.
-func (r *testRouter) readDigest() uint64 {
-	return must(r.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Digest{Digest: &wirev1.DigestRequest{BelowEpoch: 1 << 60}}})).GetDigest().Digest
+// synchronize waits until every earlier report of links and presence has been applied.
+func (r *testRouter) synchronize() {
+	must(r.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: &wirev1.Heartbeat{}}}))
+}
+
+// newPresence returns a listener of the host for the service wms.
+func (f *fixture) newPresence(instance string) *wirev1.Presence {
+	hostKey, handshakeKey := getPublicKey(f.keys[hostID]), []byte("handshake key of "+instance)
+	binding := protocol.DeriveBinding(hostKey, handshakeKey)
+	return &wirev1.Presence{
+		ServiceId: serviceID, HostId: hostID, HostKey: hostKey, Instance: instance, Binding: uint64(binding), Online: true,
+		HandshakeKey: handshakeKey, Proof: token.SignListener(f.keys[hostID], f.controller.ClusterID, "wms", binding, handshakeKey),
+	}
+}
+
+func (f *fixture) newHostedPresence() *wirev1.Presence {
+	handshakeKey := []byte("handshake key of the egress")
+	binding := protocol.DeriveBinding(f.routerKeys[egressID].PublicKey(), handshakeKey)
+	return &wirev1.Presence{ServiceId: hostedServiceID, TerminatorId: 1, Instance: "legacy-1", Binding: uint64(binding), HandshakeKey: handshakeKey, Online: true}
+}
+
+func (r *testRouter) announce(terminators ...*wirev1.Presence) {
+	r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Terminators: terminators}}})
+	r.synchronize()
+}
+
+// receiveChanges returns the first unconsumed Changes that matches.
+func (r *testRouter) receiveChanges(matches func(*wirev1.Changes) bool) *wirev1.Changes {
+	r.t.Helper()
+	return r.receive(func(message *wirev1.ControllerMessage) bool { return matches(message.GetStatus().GetChanges()) }).GetStatus().Changes
+}
+
+func (r *testRouter) newBindRequest() *wirev1.BindRequest {
+	presence := r.newPresence("a")
+	return &wirev1.BindRequest{Device: r.describeDevice(hostID), Service: "wms", Binding: presence.Binding, HandshakeKey: presence.HandshakeKey, Proof: presence.Proof}
+}
+
+func (r *testRouter) sendBind(request *wirev1.BindRequest) (*wirev1.BindReply, error) {
+	reply, err := r.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: request}})
+	return reply.GetBind(), err
 }
 
 func (r *testRouter) newLoginRequest(identity uint32) *wirev1.LoginRequest {
@@ -284,23 +355,14 @@ func (r *testRouter) sendLogin(request *wirev1.LoginRequest) (*wirev1.LoginReply
 
 func (r *testRouter) newDialRequest(identity uint32, service string) *wirev1.DialRequest {
 	session := must(r.sendLogin(r.newLoginRequest(identity)))
-	return &wirev1.DialRequest{Device: r.describeDevice(identity), Token: session.Token, Service: service, Sequence: r.lastRequestID, Epoch: 1}
+	return &wirev1.DialRequest{Device: r.describeDevice(identity), Token: session.Token, Service: service}
 }
 
-func (r *testRouter) sendDial(request *wirev1.DialRequest) (*wirev1.Ticket, error) {
+func (r *testRouter) sendDial(request *wirev1.DialRequest) (*wirev1.DialReply, error) {
 	reply, err := r.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: request}})
-	if err != nil {
-		return nil, err
-	}
-	return r.verifyTicket(reply.GetDial().SealedTicket), nil
+	return reply.GetDial(), err
 }
 
-// verifyTicket checks the MAC as the egress would.
-func (f *fixture) verifyTicket(sealed []byte) *wirev1.Ticket {
-	ticket := must(token.ParseTicket(sealed))
-	key := must(token.DeriveTicketKey(f.routerKeys[ticket.EgressId].ExchangeKey(), f.controller.ExchangeKey().PublicKey().Bytes(), f.controller.ClusterID))
-	if !key.Verify(sealed) {
-		f.t.Fatal("the egress refuses the ticket")
-	}
-	return ticket
+func (f *fixture) resolveKey(key token.KeyID) ed25519.PublicKey {
+	return f.store.Current().SigningKey(key.Controller, key.Key)
 }

@@ -1,5 +1,5 @@
-// Package gateway serves routers' control connections: logins, lookups, dials,
-// takeovers and reroutes. It imports neither consensus nor storage, so a
+// Package gateway serves routers' control connections: logins, lookups, tickets,
+// routes and the ownership of circuits. It imports neither consensus nor storage, so a
 // stalled disk or a lost quorum cannot delay it.
 package gateway
 
@@ -26,8 +26,8 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxWaitingLookups bounds the lookups that wait for their min_index.
-const maxWaitingLookups = 1024
+// maxWaitingRequests bounds the requests that wait for this controller to catch up.
+const maxWaitingRequests = 8192
 
 // Witness exchanges signed facts with consensus. No method may block.
 type Witness interface {
@@ -37,14 +37,29 @@ type Witness interface {
 	ClusterEpoch() *wirev1.ClusterEpoch
 	// ObserveRouter receives the report in each Hello, which may be nil, with signatures unverified.
 	ObserveRouter(ids.Router, *wirev1.WitnessReport)
+	// ReadProgress returns whether this controller leads, and the greatest index that it knows to be committed.
+	ReadProgress() (isLeader bool, commitIndex uint64)
 }
 
-// Options configures a Gateway. Audit and Logger are optional.
+// Observer receives what routers report about devices and circuits. Its methods must not block,
+// and may keep the messages but not modify them. The calls of one method for one router do not overlap.
+type Observer interface {
+	ObserveDevices(router ids.Router, report *wirev1.DeviceReport)
+	// ObserveCircuits follows each report that the controller acknowledges. An ingress repeats one
+	// whose acknowledgment it missed, perhaps to another controller.
+	ObserveCircuits(router ids.Router, incarnation ids.Incarnation, report *wirev1.CircuitReport)
+	// ObserveDisconnect follows the end of a control connection that no newer one has replaced.
+	ObserveDisconnect(router ids.Router)
+}
+
+// Options configures a Gateway. Observer, Audit and Logger are optional.
 type Options struct {
 	Credentials *pki.Credentials
 	Store       *store.Store
 	Lease       decision.Lease
 	Witness     Witness
+	Blocks      BlockRelay
+	Observer    Observer
 	// Audit is called on the login and dial paths, and must not block.
 	Audit  func(AuditEvent)
 	Logger *slog.Logger
@@ -57,16 +72,22 @@ type Gateway struct {
 	startedAt   clock.Instant
 	store       *store.Store
 	witness     Witness
+	blocks      BlockRelay
+	observer    Observer
 	audit       func(AuditEvent)
 	logger      *slog.Logger
 
-	authority      *decision.Authority
-	network        *routing.Network
-	scheduler      *schedule.Scheduler
-	httpsLanes     [httpsLaneCount]schedule.Lane
-	waitingLookups *semaphore.Weighted
-	beacon         atomic.Pointer[wirev1.Beacon]
-	metrics        metrics
+	authority    *decision.Authority
+	network      *routing.Network
+	scheduler    *schedule.Scheduler
+	httpsSources [httpsLaneCount]httpsSource
+	directory    directoryCache
+	changes      changeLog
+	// earlyStatusCount is how many more slots of the status loop follow each other early.
+	earlyStatusCount atomic.Int32
+	waitingRequests  *semaphore.Weighted
+	beacon           atomic.Pointer[wirev1.Beacon]
+	metrics          metrics
 
 	// planMutex is a leaf. It serializes the builds of plan.
 	planMutex sync.Mutex
@@ -85,6 +106,7 @@ type Gateway struct {
 	mutex          sync.Mutex
 	connections    map[*connection]struct{}
 	ingresses      map[ids.Router]*ingress
+	duplicates     map[ids.Router]duplicate
 	witnessQueries map[witnessQuery]chan<- witnessAnswer
 }
 
@@ -106,30 +128,39 @@ func New(options Options) *Gateway {
 		startedAt:   clock.ReadProcessClock(),
 		store:       options.Store,
 		witness:     options.Witness,
+		blocks:      options.Blocks,
+		observer:    options.Observer,
 		audit:       options.Audit,
 		logger:      options.Logger,
 		authority:   decision.New(options.Credentials, options.Store, options.Lease),
-		network:     routing.NewNetwork(options.Credentials.ExchangeKey(), options.Credentials.ClusterID),
+		network: routing.NewNetwork(routing.Options{
+			Controller:  ids.Controller(options.Credentials.ID),
+			ClusterID:   options.Credentials.ClusterID,
+			ExchangeKey: options.Credentials.ExchangeKey(),
+			ReadClock:   clock.ReadProcessClock,
+		}),
 		// One processor stays free to poll the network and to run consensus.
-		scheduler:      schedule.New(max(2, runtime.GOMAXPROCS(0)-1)),
-		waitingLookups: semaphore.NewWeighted(maxWaitingLookups),
-		configTrigger:  make(trigger, 1),
-		sweepTrigger:   make(trigger, 1),
-		connections:    map[*connection]struct{}{},
-		ingresses:      map[ids.Router]*ingress{},
-		witnessQueries: map[witnessQuery]chan<- witnessAnswer{},
+		scheduler:       schedule.New(max(2, runtime.GOMAXPROCS(0)-1)),
+		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
+		configTrigger:   make(trigger, 1),
+		sweepTrigger:    make(trigger, 1),
+		connections:     map[*connection]struct{}{},
+		ingresses:       map[ids.Router]*ingress{},
+		duplicates:      map[ids.Router]duplicate{},
+		witnessQueries:  map[witnessQuery]chan<- witnessAnswer{},
 	}
 	if g.logger == nil {
 		g.logger = slog.Default()
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	changes := newChangeTracker(g.authority)
+	initial := g.authority.ReadState()
 	g.plan.Store(routing.NewPlan(g.store.Current()))
 	g.network.SetRouters(g.store)
 	g.tasks.Go(g.runStatusLoop)
 	g.tasks.Go(g.runConfigLoop)
-	g.tasks.Go(func() { g.runOnChange(nil, maxSweepPause, changes.observeState) })
-	g.tasks.Go(func() { g.runSweepLoop(changes) })
+	g.tasks.Go(g.runChangeLoop)
+	g.tasks.Go(g.runBlockLoop)
+	g.tasks.Go(func() { g.runSweepLoop(initial) })
 	return g
 }
 

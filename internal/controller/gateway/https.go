@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -14,6 +15,12 @@ import (
 
 // httpsLaneCount gives HTTPS clients together the share of that many routers.
 const httpsLaneCount = 64
+
+// httpsSource stands for one router in the scheduling of HTTPS requests.
+type httpsSource struct {
+	lane    schedule.Lane
+	budgets budgets
+}
 
 // Authenticate checks an identity's certificate against committed state and blocks.
 func (g *Gateway) Authenticate(peer pki.Peer) (store.Identity, error) {
@@ -36,7 +43,7 @@ func (g *Gateway) Login(ctx context.Context, peer pki.Peer, idToken string) (*wi
 	if err != nil {
 		return nil, err
 	}
-	return runScheduled(ctx, g, operationLogin, schedule.Login, device, func(state *decision.State) (*wirev1.LoginReply, error) {
+	return runScheduled(ctx, g, operationLogin, device, func(state *decision.State) (*wirev1.LoginReply, error) {
 		return g.authority.LoginWithCertificate(state, device, idToken)
 	})
 }
@@ -49,26 +56,21 @@ func (g *Gateway) Lookup(ctx context.Context, peer pki.Peer, minIndex uint64, di
 	}
 	// The lookup reports STALE_REPLICA itself, after it has checked the lease.
 	_, _ = g.authority.WaitForIndex(ctx, minIndex)
-	return runScheduled(ctx, g, operationLookup, schedule.Lookup, device, func(state *decision.State) (*wirev1.LookupReply, error) {
+	return runScheduled(ctx, g, operationLookup, device, func(state *decision.State) (*wirev1.LookupReply, error) {
 		return state.LookupWithCertificate(&wirev1.LookupRequest{Device: device, MinIndex: minIndex, Digest: digest})
 	})
 }
 
-// Renew issues a new certificate for the key of an identity or a router.
-func (g *Gateway) Renew(ctx context.Context, peer pki.Peer) (*wirev1.RenewReply, error) {
+// Renew issues a new certificate for the key of an identity or a router. idToken is for staff identities.
+func (g *Gateway) Renew(ctx context.Context, peer pki.Peer, idToken string) (*wirev1.RenewReply, error) {
 	// Any other role leaves device nil, and must then authenticate as a router.
 	device, _ := decision.NewDevice(peer)
-	return runScheduled(ctx, g, operationRenew, schedule.Background, device, func(state *decision.State) (*wirev1.RenewReply, error) {
-		return g.renewCertificate(state, peer, device)
+	return runScheduled(ctx, g, operationRenew, device, func(state *decision.State) (*wirev1.RenewReply, error) {
+		if device == nil {
+			return g.authority.RenewRouter(state, peer)
+		}
+		return g.authority.RenewWithCertificate(state, device, idToken)
 	})
-}
-
-// renewCertificate renews for device or, if that is nil, for router.
-func (g *Gateway) renewCertificate(state *decision.State, router pki.Peer, device *wirev1.Device) (*wirev1.RenewReply, error) {
-	if device == nil {
-		return g.authority.RenewRouter(state, router)
-	}
-	return g.authority.RenewDevice(state, device)
 }
 
 // call is a schedule.Task whose submitter waits for its result.
@@ -81,7 +83,7 @@ func (c *call) Run()             { c.result <- c.run() }
 func (c *call) Refuse(err error) { c.result <- err }
 
 // runScheduled subjects an HTTPS request to the same overload control as a router's.
-func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, class schedule.Class, device *wirev1.Device,
+func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, device *wirev1.Device,
 	decide func(*decision.State) (*Reply, error)) (*Reply, error) {
 	var reply *Reply
 	task := &call{result: make(chan error, 1), run: func() (err error) {
@@ -91,7 +93,12 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, cl
 		return err
 	}}
 	arrivedAt, identity := clock.ReadProcessClock(), device.GetIdentityId()
-	g.scheduler.Submit(&g.httpsLanes[identity%httpsLaneCount], schedule.Request{Task: task, Class: class, Identity: identity / httpsLaneCount, ArrivedAt: arrivedAt})
+	source, rule := &g.httpsSources[identity%httpsLaneCount], handlings[kind]
+	if err := source.budgets.admit(identity, rule.budget, time.Now()); err != nil {
+		task.Refuse(err)
+	} else {
+		g.scheduler.Submit(&source.lane, schedule.Request{Task: task, Class: rule.class, Identity: identity / httpsLaneCount, ArrivedAt: arrivedAt})
+	}
 	select {
 	case err := <-task.result:
 		g.metrics.selectShard(identity).observe(kind, err, arrivedAt)

@@ -70,7 +70,7 @@ func TestLeaseLimitsEachOperation(t *testing.T) {
 	f := newFixture(t)
 	ingress, egress := f.connectNetwork()
 	dial := ingress.newDialRequest(deviceID, "wms")
-	ticket := must(ingress.sendDial(dial))
+	circuit := newRecord(1, dial, must(ingress.sendDial(dial)))
 	expired := apierror.LeaseExpired
 	for _, row := range []struct {
 		age                       time.Duration
@@ -84,14 +84,18 @@ func TestLeaseLimitsEachOperation(t *testing.T) {
 			request  *wirev1.RouterMessage
 			expected error
 		}{
-			"login":  {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: ingress.newLoginRequest(deviceID)}}, row.login},
-			"renew":  {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}}, row.login},
-			"lookup": {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: &wirev1.LookupRequest{Device: dial.Device, Token: dial.Token}}}, row.serve},
-			"dial":   {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: dial}}, row.serve},
-			"bind":   {egress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: &wirev1.BindRequest{Device: f.describeDevice(hostID), Service: "wms"}}}, row.maintenance},
-			"reroute": {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Reroute{Reroute: &wirev1.RerouteRequest{
-				Circuits: []*wirev1.Reroute{{Circuit: newRecord(ticket, 2)}},
-			}}}, row.maintenance},
+			"login":      {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: ingress.newLoginRequest(deviceID)}}, row.login},
+			"renew":      {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{}}}, row.login},
+			"lookup":     {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: &wirev1.LookupRequest{Device: dial.Device, Token: dial.Token}}}, row.serve},
+			"dial":       {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: dial}}, row.serve},
+			"bind":       {egress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: egress.newBindRequest()}}, row.maintenance},
+			"tickets":    {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Tickets{Tickets: &wirev1.TicketRequest{ServiceIds: []uint32{serviceID}}}}, row.serve},
+			"confirm":    {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: &wirev1.ConfirmRequest{}}}, row.serve},
+			"keys":       {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: &wirev1.KeysRequest{}}}, row.maintenance},
+			"routes":     {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: &wirev1.RouteRequest{}}}, row.maintenance},
+			"path":       {egress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: &wirev1.PathRequest{IngressId: ingressID}}}, row.maintenance},
+			"revalidate": {egress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: &wirev1.RevalidateRequest{}}}, row.maintenance},
+			"report":     {ingress, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Circuits{Circuits: &wirev1.CircuitReport{Circuits: []*wirev1.CircuitRecord{circuit}}}}, row.maintenance},
 		} {
 			_, err := testCase.router.call(testCase.request)
 			f.expectError(name+" at age "+row.age.String(), err, testCase.expected)
@@ -159,7 +163,7 @@ func TestHTTPSEntryPoints(t *testing.T) {
 	if len(must(f.gateway.Lookup(t.Context(), peer, 1, nil)).View) == 0 {
 		t.Error("the view is empty")
 	}
-	leaf := must(x509.ParseCertificate(must(f.gateway.Renew(t.Context(), peer)).Chain[0]))
+	leaf := must(x509.ParseCertificate(must(f.gateway.Renew(t.Context(), peer, "")).Chain[0]))
 	if !bytes.Contains(leaf.RawSubjectPublicKeyInfo, peer.PublicKey) || !leaf.NotAfter.After(peer.NotAfter) {
 		t.Errorf("the renewed certificate has another key or expires at %s", leaf.NotAfter)
 	}
@@ -168,10 +172,10 @@ func TestHTTPSEntryPoints(t *testing.T) {
 	router.Role = pki.RoleRouter
 	_, err := f.gateway.Login(t.Context(), router, "")
 	f.expectError("login with a router certificate", err, apierror.Unauthenticated)
-	_, err = f.gateway.Renew(t.Context(), router)
+	_, err = f.gateway.Renew(t.Context(), router, "")
 	f.expectError("renewal as a router with a device's key", err, apierror.Unauthenticated)
 	f.gateway.SetBlocks([]ids.Identity{deviceID})
-	_, err = f.gateway.Renew(t.Context(), peer)
+	_, err = f.gateway.Renew(t.Context(), peer, "")
 	f.expectError("renewal while blocked", err, apierror.PermissionDenied)
 	f.gateway.SetBlocks(nil)
 	f.apply(store.Put(&apiv1.Identity{Name: "device", PublicKey: getPublicKey(pki.GenerateKey())}))
@@ -179,14 +183,14 @@ func TestHTTPSEntryPoints(t *testing.T) {
 	f.expectError("login with a replaced key", err, apierror.Unauthenticated)
 }
 
-func TestStaffLoginNeedsAnIDToken(t *testing.T) {
+func TestStaffHaveNothingWithoutAnIDTokenOrASession(t *testing.T) {
 	f := newFixture(t)
 	const issuer, audience = "https://provider.example", "holdfast"
 	providerKey := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	keySet := must(json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: providerKey.Public(), KeyID: "1", Algorithm: "ES256", Use: "sig"}}}))
 	f.apply(store.Put(
 		&apiv1.OidcProvider{Name: "staff", Issuer: issuer, Audience: audience, Jwks: string(keySet)},
-		&apiv1.Identity{Name: "other", Staff: &apiv1.Staff{Provider: "staff", Subject: "alice"}},
+		&apiv1.Identity{Name: "host", Staff: &apiv1.Staff{Provider: "staff", Subject: "alice"}},
 	))
 	ingress := f.connectRouter(ingressID)
 	issueIDToken := func(subject string, lifetime time.Duration) string {
@@ -206,9 +210,43 @@ func TestStaffLoginNeedsAnIDToken(t *testing.T) {
 		"expired":         {issueIDToken("alice", -30*time.Minute), apierror.Unauthenticated},
 		"another subject": {issueIDToken("bob", time.Hour), apierror.Unauthenticated},
 	} {
-		request := ingress.newLoginRequest(otherID)
+		request := ingress.newLoginRequest(hostID)
 		request.IdToken = testCase.idToken
-		_, err := ingress.sendLogin(request)
-		f.expectError(name, err, testCase.expected)
+		login, err := ingress.sendLogin(request)
+		f.expectError(name+": login", err, testCase.expected)
+		_, err = f.gateway.Renew(t.Context(), pki.Peer{Role: pki.RoleIdentity, ID: hostID, PublicKey: request.Device.PublicKey, NotAfter: testTime.Add(time.Hour)}, testCase.idToken)
+		f.expectError(name+": direct renewal", err, testCase.expected)
+		_, err = ingress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: &wirev1.RenewRequest{Device: request.Device, Token: login.GetToken()}}})
+		f.expectError(name+": relayed renewal", err, testCase.expected)
+		bind := ingress.newBindRequest()
+		bind.Token = login.GetToken()
+		bound, err := ingress.sendBind(bind)
+		f.expectError(name+": bind", err, testCase.expected)
+		if err == nil && (!login.Confirmation.RequiresSession || !bound.RequiresSession || bound.SessionExpiryMs != login.Confirmation.SessionExpiryMs) {
+			t.Errorf("login = %v, bind = %v, expected both to end with the session", login.Confirmation, bound)
+		}
 	}
+	f.setLease(10*time.Minute, 0)
+	_, err := ingress.sendBind(ingress.newBindRequest())
+	f.expectError("bind while an outage prevents every login", err, nil)
+}
+
+func TestLoginAndKeysRequestAnswerANonce(t *testing.T) {
+	f := newFixture(t)
+	ingress := f.connectRouter(ingressID)
+	request := ingress.newLoginRequest(deviceID)
+	request.Nonce = []byte("nonce")
+	login := must(ingress.sendLogin(request))
+	keySet := must(token.VerifyKeySet(f.routerKeys[ingressID], login.KeySet))
+	session := must(token.VerifySession(login.Token, f.controller.ClusterID, token.NewKeyResolver(keySet)))
+	if string(session.Nonce) != "nonce" || !bytes.Equal(session.KeySetHash, token.HashKeySet(keySet)) || len(session.ServiceIDs) != 2 || len(login.Confirmation.ServiceIds) != 2 {
+		t.Errorf("session = %+v, confirmation = %v", session, login.Confirmation)
+	}
+	keys := must(ingress.call(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: &wirev1.KeysRequest{Nonce: []byte("next"), KeySetHash: session.KeySetHash}}})).GetKeys()
+	if statement := must(token.VerifyTimeStatement(keys.Time, f.controller.ClusterID, f.resolveKey)); string(statement.Nonce) != "next" || statement.TimeMs != testTime.UnixMilli() || keys.KeySet != nil {
+		t.Errorf("statement = %v, key set = %v", statement, keys.KeySet)
+	}
+	request.Nonce = make([]byte, token.MaxNonceSize+1)
+	_, err := ingress.sendLogin(request)
+	f.expectError("oversized nonce", err, apierror.InvalidArgument)
 }

@@ -16,17 +16,20 @@ const (
 	operationLookup
 	operationDial
 	operationBind
-	operationDelegate
-	operationReroute
-	operationRelease
-	operationDigest
-	operationRevalidate
 	operationRenew
+	operationKeys
+	operationPath
+	operationConfirm
+	operationRoutes
+	operationTickets
+	operationReport
+	operationRevalidate
+	operationBlocks
 	operationCount
 )
 
 var operationNames = [operationCount]string{
-	"login", "lookup", "dial", "bind", "delegate", "reroute", "release", "digest", "revalidate", "renew",
+	"login", "lookup", "dial", "bind", "renew", "keys", "path", "confirm", "routes", "tickets", "report", "revalidate", "blocks",
 }
 
 // LatencyBounds holds the inclusive upper bounds of OperationStats.Buckets.
@@ -46,8 +49,8 @@ const (
 )
 
 type metrics struct {
-	shards                                               [metricsShardCount]metricsShard
-	delegatedCircuits, reroutedCircuits, revokedCircuits atomic.Uint64
+	shards                                                               [metricsShardCount]metricsShard
+	openedCircuits, delegatedCircuits, reroutedCircuits, revokedCircuits atomic.Uint64
 }
 
 type metricsShard [operationCount]struct {
@@ -69,8 +72,10 @@ func (s *metricsShard) observe(kind operation, err error, arrivedAt clock.Instan
 // Stats holds gauges, and counters since the gateway started.
 type Stats struct {
 	ConnectedRouters, Circuits, CachedTokens, QueuedRequests int
-	DelegatedCircuits, ReroutedCircuits, RevokedCircuits     uint64
-	Operations                                               []OperationStats
+	// OpenedCircuits counts reported opens, whether the ingress had a ticket or dialed for one.
+	OpenedCircuits                                       uint64
+	DelegatedCircuits, ReroutedCircuits, RevokedCircuits uint64
+	Operations                                           []OperationStats
 }
 
 // OperationStats counts one kind of request. Latency runs from its arrival to its reply.
@@ -88,6 +93,7 @@ func (g *Gateway) Stats() Stats {
 	stats := Stats{
 		CachedTokens:      g.authority.CachedTokenCount(),
 		QueuedRequests:    g.scheduler.QueuedCount(),
+		OpenedCircuits:    g.metrics.openedCircuits.Load(),
 		DelegatedCircuits: g.metrics.delegatedCircuits.Load(),
 		ReroutedCircuits:  g.metrics.reroutedCircuits.Load(),
 		RevokedCircuits:   g.metrics.revokedCircuits.Load(),

@@ -1,12 +1,26 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxInlineSize bounds a request that its connection's reader may answer itself.
+	maxInlineSize = 16 << 10
+	// maxUrgentReplySize bounds a reply in the signaling class. Larger ones share the connection by identity.
+	maxUrgentReplySize = 8 << 10
+	// maxWaitingSessions bounds a ConfirmRequest that is treated as a login, not as background work.
+	maxWaitingSessions = 16
 )
 
 // request is a router's message on its way through the scheduler.
@@ -14,179 +28,211 @@ type request struct {
 	conn      *connection
 	arrivedAt clock.Instant
 	operation operation
-	// device and service are set if the message names them.
-	device  *wirev1.Device
-	service string
+	// The next four fields are set if the message has them.
+	device   *wirev1.Device
+	service  string
+	token    string
+	minIndex uint64
+	// batch is the reader's while the request runs on its goroutine, and otherwise nil.
+	batch   *transport.Batch
 	message wirev1.RouterMessage
 }
 
-// repair is a request that changes or reads circuit records, other than a dial.
-// It passes through the dial lane to the repair lane. So it follows every earlier
-// dial and repair, while a later dial, which commutes with it, does not wait for it.
-type repair struct {
-	*request
+// handling says how the scheduler treats an operation.
+type handling struct {
 	class schedule.Class
-	size  int
+	// isRequired marks a router's own batch. It is never shed, because the router limits how many are unanswered.
+	isRequired bool
+	// isCheap marks an operation that costs less than its handoff to a worker.
+	isCheap bool
+	budget  budgetKind
 }
 
-// Run implements schedule.Task.
-func (r *repair) Run() {
-	r.conn.gateway.scheduler.Submit(&r.conn.repairLane, schedule.Request{
-		Task: r.request, Class: r.class, Required: true, Cheap: r.operation == operationRelease, Size: r.size, ArrivedAt: r.arrivedAt,
-	})
+var handlings = [operationCount]handling{
+	operationLogin:      {class: schedule.Login, budget: loginBudget},
+	operationLookup:     {class: schedule.Lookup, budget: lookupBudget},
+	operationDial:       {class: schedule.Dial, budget: dialBudget, isCheap: true},
+	operationBind:       {class: schedule.Login, budget: bindBudget},
+	operationRenew:      {class: schedule.Background, budget: loginBudget},
+	operationKeys:       {class: schedule.Login},
+	operationPath:       {class: schedule.Dial, budget: dialBudget},
+	operationConfirm:    {class: schedule.Login, isRequired: true},
+	operationRoutes:     {class: schedule.Reroute, isRequired: true},
+	operationTickets:    {class: schedule.Background, isRequired: true},
+	operationReport:     {class: schedule.Background, isRequired: true, isCheap: true},
+	operationRevalidate: {class: schedule.Background, isRequired: true, isCheap: true},
+	operationBlocks:     {class: schedule.Reroute, isRequired: true},
 }
 
-// submit queues r. A repair is never shed, so a full lane blocks the reader instead.
+// describe sets the fields that depend on the message's type. It returns false for an unknown type.
+func (r *request) describe() bool {
+	switch body := r.message.Body.(type) {
+	case *wirev1.RouterMessage_Login:
+		r.operation, r.device, r.minIndex = operationLogin, body.Login.Device, body.Login.MinIndex
+	case *wirev1.RouterMessage_Lookup:
+		r.operation, r.device, r.minIndex = operationLookup, body.Lookup.Device, body.Lookup.MinIndex
+		r.token = body.Lookup.Token
+	case *wirev1.RouterMessage_Dial:
+		r.operation, r.device, r.minIndex = operationDial, body.Dial.Device, body.Dial.MinIndex
+		r.service, r.token = body.Dial.Service, body.Dial.Token
+	case *wirev1.RouterMessage_Bind:
+		r.operation, r.device, r.minIndex = operationBind, body.Bind.Device, body.Bind.MinIndex
+		r.service, r.token = body.Bind.Service, body.Bind.Token
+	case *wirev1.RouterMessage_Renew:
+		r.operation, r.device, r.token = operationRenew, body.Renew.Device, body.Renew.Token
+	case *wirev1.RouterMessage_Path:
+		r.operation, r.device = operationPath, body.Path.Device
+	case *wirev1.RouterMessage_Keys:
+		r.operation = operationKeys
+	case *wirev1.RouterMessage_Confirm:
+		r.operation = operationConfirm
+	case *wirev1.RouterMessage_Routes:
+		r.operation = operationRoutes
+	case *wirev1.RouterMessage_Tickets:
+		r.operation = operationTickets
+	case *wirev1.RouterMessage_Circuits:
+		r.operation = operationReport
+	case *wirev1.RouterMessage_Revalidate:
+		r.operation = operationRevalidate
+	case *wirev1.RouterMessage_Blocks:
+		r.operation = operationBlocks
+	default:
+		return false
+	}
+	return true
+}
+
+// submit answers r or queues it. It runs on the reader's goroutine, which a full lane of required requests blocks.
 func (r *request) submit(size int) {
 	c, scheduler := r.conn, r.conn.gateway.scheduler
-	lane, class, isRepair := &c.dialLane, schedule.Dial, false
-	switch body := r.message.Body.(type) {
-	case *wirev1.RouterMessage_Dial:
-		r.operation, r.device, r.service = operationDial, body.Dial.Device, body.Dial.Service
-	case *wirev1.RouterMessage_Release:
-		r.operation, isRepair = operationRelease, true
-	case *wirev1.RouterMessage_Digest:
-		r.operation, isRepair = operationDigest, true
-	case *wirev1.RouterMessage_Reroute:
-		r.operation, class, isRepair = operationReroute, schedule.Reroute, true
-	case *wirev1.RouterMessage_Delegate:
-		r.operation, class, isRepair = operationDelegate, schedule.Background, true
-	case *wirev1.RouterMessage_Login:
-		r.operation, r.device, lane, class = operationLogin, body.Login.Device, &c.loginLane, schedule.Login
-	case *wirev1.RouterMessage_Lookup:
-		r.operation, r.device, lane, class = operationLookup, body.Lookup.Device, &c.lookupLane, schedule.Lookup
-	case *wirev1.RouterMessage_Bind:
-		r.operation, r.device, r.service, lane, class = operationBind, body.Bind.Device, body.Bind.Service, &c.lookupLane, schedule.Lookup
-	case *wirev1.RouterMessage_Renew:
-		r.operation, r.device, lane, class = operationRenew, body.Renew.Device, &c.backgroundLane, schedule.Background
-	case *wirev1.RouterMessage_Revalidate:
-		r.operation, lane, class = operationRevalidate, &c.backgroundLane, schedule.Background
-	default:
+	r.batch = c.wire.ReaderBatch()
+	if !r.describe() {
 		r.sendError(apierror.New(apierror.InvalidArgument, "the message type is unknown or out of order"))
 		return
 	}
-	var task schedule.Task = r
-	if isRepair {
-		scheduler.WaitForRoom(&c.dialLane)
-		scheduler.WaitForRoom(&c.repairLane)
-		task, class = &repair{r, class, size}, schedule.Dial
+	rule := handlings[r.operation]
+	if len(r.message.GetConfirm().GetSessions()) > maxWaitingSessions {
+		rule.class = schedule.Background
 	}
+	if rule.budget != noBudget {
+		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, time.Now()); err != nil {
+			r.Refuse(err)
+			return
+		}
+	}
+	lane := &c.lanes[rule.class]
+	if r.operation == operationReport {
+		lane = &c.reportLane
+	}
+	if rule.isCheap && size <= maxInlineSize && scheduler.AdmitInline(lane, r.arrivedAt) {
+		r.Run()
+		return
+	}
+	if rule.isRequired {
+		r.batch.Flush()
+		scheduler.WaitForRoom(lane)
+	}
+	r.batch = nil
 	scheduler.Submit(lane, schedule.Request{
-		Task: task, Class: class, Required: isRepair, Cheap: class == schedule.Dial,
-		Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
+		Task: r, Class: rule.class, Required: rule.isRequired, Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
 	})
 }
 
 // Refuse implements schedule.Task.
-func (r *request) Refuse(err error) { r.finish(nil, err) }
+func (r *request) Refuse(err error) { r.finish(nil, nil, err) }
 
-// Run implements schedule.Task.
+// Run implements schedule.Task. A controller that is behind may allow a request, but it repeats
+// a denial once it has caught up, or answers STALE_REPLICA.
 func (r *request) Run() {
-	c, authority := r.conn, r.conn.gateway.authority
-	switch body := r.message.Body.(type) {
-	case *wirev1.RouterMessage_Login:
-		state := authority.ReadState()
-		reply, err := authority.LoginThroughRouter(&state, c.id, body.Login)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Login{Login: reply}}, err)
-	case *wirev1.RouterMessage_Lookup:
-		r.runLookup(body.Lookup)
-	case *wirev1.RouterMessage_Bind:
-		state := authority.ReadState()
-		reply, err := state.AuthorizeBind(c.id, body.Bind)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Bind{Bind: reply}}, err)
-	case *wirev1.RouterMessage_Renew:
-		state := authority.ReadState()
-		reply, err := c.gateway.renewCertificate(&state, c.peer, body.Renew.Device)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Renew{Renew: reply}}, err)
-	case *wirev1.RouterMessage_Revalidate:
-		state := authority.ReadState()
-		reply, err := c.gateway.revalidateAccesses(&state, c.id, body.Revalidate)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: reply}}, err)
-	default:
-		r.runCircuitRequest()
-	}
-}
-
-// runCircuitRequest queues its reply under the ingress's mutex, so that a
-// Revoke never overtakes the reply that made this controller the owner.
-func (r *request) runCircuitRequest() {
-	c := r.conn
-	c.ingress.mutex.Lock()
-	defer c.ingress.mutex.Unlock()
-	if c.ingress.conn != c {
-		return
-	}
-	state := c.gateway.authority.ReadState()
-	switch body := r.message.Body.(type) {
-	case *wirev1.RouterMessage_Dial:
-		buffers := dialBufferPool.Get().(*dialBuffers)
-		r.respond(&state, &buffers.message, c.openCircuit(&state, body.Dial, buffers))
-		dialBufferPool.Put(buffers)
-	case *wirev1.RouterMessage_Delegate:
-		reply, err := c.adoptCircuits(&state, body.Delegate)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Delegate{Delegate: reply}}, err)
-	case *wirev1.RouterMessage_Reroute:
-		reply, err := c.rerouteCircuits(&state, body.Reroute)
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Reroute{Reroute: reply}}, err)
-	case *wirev1.RouterMessage_Digest:
-		reply := &wirev1.DigestReply{Digest: c.ingress.table.ComputeDigest(ids.Epoch(body.Digest.BelowEpoch))}
-		r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Digest{Digest: reply}}, nil)
-	case *wirev1.RouterMessage_Release:
-		c.ingress.table.Release(body.Release)
-		r.finish(&state, nil)
-	}
-}
-
-// runLookup waits for min_index on a goroutine of its own, so that it holds no worker.
-func (r *request) runLookup(lookup *wirev1.LookupRequest) {
 	g := r.conn.gateway
-	if g.store.Current().Index() >= lookup.MinIndex || !g.waitingLookups.TryAcquire(1) {
-		r.answerLookup(lookup)
+	state := g.authority.ReadState()
+	reply, err := r.decide(&state)
+	floor := g.computeIndexFloor(err, r.minIndex, r.token)
+	if state.Snapshot.Index() >= floor {
+		r.finish(&state, reply, err)
 		return
 	}
-	go func() {
-		defer g.waitingLookups.Release(1)
-		// answerLookup reports STALE_REPLICA itself.
-		_, _ = g.authority.WaitForIndex(g.ctx, lookup.MinIndex)
-		r.answerLookup(lookup)
-	}()
-}
-
-func (r *request) answerLookup(lookup *wirev1.LookupRequest) {
-	// Views are large, and a full send queue would close the connection.
-	if r.conn.wire.QueueSize() > maxQueueSize/2 {
-		r.Refuse(schedule.NewOverloadError("the router's send queue is full"))
+	if !g.waitingRequests.TryAcquire(1) {
+		r.finish(&state, nil, decision.CheckIndex(state.Snapshot, floor))
 		return
 	}
-	authority := r.conn.gateway.authority
-	state := authority.ReadState()
-	reply, err := authority.LookupWithSession(&state, lookup)
-	r.respond(&state, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Lookup{Lookup: reply}}, err)
+	// The wait holds neither a worker nor the reader.
+	r.batch = nil
+	go r.runAtIndex(floor)
 }
 
-// respond sends reply, or err if that is not nil.
-func (r *request) respond(state *decision.State, reply *wirev1.ControllerMessage, err error) {
+func (r *request) runAtIndex(floor uint64) {
+	g := r.conn.gateway
+	defer g.waitingRequests.Release(1)
+	_, err := g.authority.WaitForIndex(g.ctx, floor)
+	state := g.authority.ReadState()
+	var reply *wirev1.ControllerMessage
 	if err == nil {
-		reply.RequestId = r.message.RequestId
-		r.conn.send(reply)
+		reply, err = r.decide(&state)
 	}
-	r.finish(state, err)
+	r.finish(&state, reply, err)
 }
 
-// finish sends err, if any, and accounts for r. state is nil if r was shed.
-func (r *request) finish(state *decision.State, err error) {
+// computeIndexFloor returns the least index at which err may be the answer: that of everything
+// which the requester or this controller knows to be committed. It is 0 unless later state could
+// change the answer.
+func (g *Gateway) computeIndexFloor(err error, minIndex uint64, sessionToken string) uint64 {
+	switch apierror.CodeOf(err) {
+	case apierror.PermissionDenied, apierror.Unauthenticated, apierror.UnknownKey, apierror.NoTerminator, apierror.StaleReplica:
+	default:
+		return 0
+	}
+	_, commitIndex := g.witness.ReadProgress()
+	floor := max(minIndex, commitIndex)
+	if sessionToken != "" {
+		// A forged index only delays its bearer's own denial.
+		session, _ := token.ParseSession(sessionToken)
+		floor = max(floor, session.Index)
+	}
+	return floor
+}
+
+// finish sends reply, or err if that is not nil, and accounts for r. state is nil if r was shed.
+func (r *request) finish(state *decision.State, reply *wirev1.ControllerMessage, err error) {
+	c := r.conn
+	if state != nil {
+		err = state.AddIndex(err)
+		c.gateway.auditDecision(state, r.operation, r.device, c.peer.Name, r.service, err)
+	}
+	if err == nil {
+		err = r.sendReply(reply)
+	}
 	if err != nil {
 		r.sendError(err)
 	}
-	r.conn.metrics.observe(r.operation, err, r.arrivedAt)
-	if state != nil {
-		r.conn.gateway.auditDecision(state, r.operation, r.device, r.conn.peer.Name, r.service, err)
+	c.metrics.observe(r.operation, err, r.arrivedAt)
+}
+
+// sendReply refuses a large reply while the connection has a backlog, because a full queue would close it.
+func (r *request) sendReply(reply *wirev1.ControllerMessage) error {
+	c, identity := r.conn, r.device.GetIdentityId()
+	if reply.RequestId = r.message.RequestId; reply.RequestId == 0 {
+		return nil
 	}
+	size := reply.SizeVT()
+	switch {
+	case size <= maxUrgentReplySize:
+		_ = c.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, reply)
+		return nil
+	case size > maxFrameSize:
+		return apierror.New(apierror.InvalidArgument, "the reply is too large: size=%d limit=%d", size, maxFrameSize)
+	case r.operation != operationReport && c.wire.QueueSize() > maxReplyBacklog:
+		return schedule.NewOverloadError("the router's send queue is full")
+	case identity != 0:
+		c.budgets.chargeReply(identity, size, time.Now())
+	}
+	_ = c.wire.SendMessage(r.batch, protocol.Flow{Ingress: c.id, Identity: ids.Identity(identity)}, 0, reply)
+	return nil
 }
 
 // sendError drops the error of a message that is not a request.
 func (r *request) sendError(err error) {
 	if r.message.RequestId != 0 {
-		r.conn.send(newErrorMessage(r.message.RequestId, err))
+		_ = r.conn.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(r.message.RequestId, err))
 	}
 }

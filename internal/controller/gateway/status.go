@@ -6,42 +6,55 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
-	statusInterval = 500 * time.Millisecond
+	// earlyStatusInterval replaces protocol.StatusInterval for one round after an urgent change.
+	earlyStatusInterval = 100 * time.Millisecond
 	// statusSlotCount spreads the routers over the interval. Sent at once,
 	// thousands of messages would queue in the network ahead of replies.
 	statusSlotCount = 50
-	// maxSilentTickCount closes a connection after 5 s without a frame. It
+	// maxSilentTickCount closes a connection after protocol.CloseTimeout without a byte. It
 	// counts ticks, not time, so that a controller that was paused keeps its connections.
-	maxSilentTickCount = 10
+	maxSilentTickCount = int(protocol.CloseTimeout / protocol.StatusInterval)
 	// recordRetention is how long a disconnected router's circuit records are kept.
 	recordRetention = 30 * time.Second
 )
 
 // runStatusLoop bypasses the scheduler, so no backlog of requests delays a Status.
 func (g *Gateway) runStatusLoop() {
-	var previousTick clock.Instant
+	var tickedAt clock.Instant
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
-		now, state := clock.ReadProcessClock(), g.authority.ReadState()
-		if state.Status.Ready && g.configStale.Load() {
-			g.configTrigger.signal()
+		now, connections := clock.ReadProcessClock(), g.listConnections()
+		if tickedAt == 0 || now.Sub(tickedAt) >= protocol.StatusInterval {
+			g.runTick(connections, tickedAt, now)
+			tickedAt = now
 		}
-		g.beacon.Store(g.authority.SignBeacon(&state))
-		g.dropExpiredIngresses(now)
 		var slots [statusSlotCount][]*connection
-		for _, conn := range g.listConnections() {
-			conn.checkLiveness(previousTick)
+		for _, conn := range connections {
 			slot := conn.peer.ID % statusSlotCount
 			slots[slot] = append(slots[slot], conn)
 		}
-		previousTick = now
-		for slot, connections := range slots {
-			g.sendStatus(connections)
+		dueAt := now
+		for _, slot := range slots {
+			g.sendStatus(slot)
+			for _, conn := range slot {
+				conn.checkAuthentication()
+			}
+			interval := protocol.StatusInterval
+			if g.earlyStatusCount.Load() > 0 {
+				g.earlyStatusCount.Add(-1)
+				interval = earlyStatusInterval
+			}
+			dueAt = dueAt.Add(interval / statusSlotCount)
+			timer.Reset(dueAt.Sub(clock.ReadProcessClock()))
 			select {
-			case <-time.After(now.Add(statusInterval * time.Duration(slot+1) / statusSlotCount).Sub(clock.ReadProcessClock())):
+			case <-timer.C:
 			case <-g.ctx.Done():
 				return
 			}
@@ -49,36 +62,68 @@ func (g *Gateway) runStatusLoop() {
 	}
 }
 
-func (g *Gateway) sendStatus(connections []*connection) {
+// runTick does what is due once in a protocol.StatusInterval, however early the statuses are.
+func (g *Gateway) runTick(connections []*connection, previousTick, now clock.Instant) {
 	state := g.authority.ReadState()
-	status := g.buildStatus(&state)
+	if state.Status.Ready && g.configStale.Load() {
+		g.configTrigger.signal()
+	}
+	g.beacon.Store(g.authority.SignBeacon(&state))
+	g.dropExpiredIngresses(now)
 	for _, conn := range connections {
-		conn.send(status)
-		conn.checkAuthentication()
+		conn.checkLiveness(previousTick)
 	}
 }
 
-func (g *Gateway) buildStatus(state *decision.State) *wirev1.ControllerMessage {
+// sendStatus builds one message for all of the connections that have been told the same.
+func (g *Gateway) sendStatus(connections []*connection) {
+	if len(connections) == 0 {
+		return
+	}
+	type update struct {
+		message *wirev1.ControllerMessage
+		cursor  changeCursor
+	}
+	state, updates := g.authority.ReadState(), map[changeCursor]update{}
+	var batch transport.Batch
+	for _, conn := range connections {
+		next, found := updates[conn.cursor]
+		if !found {
+			status := g.buildStatus(&state)
+			if next.cursor = conn.cursor; status.Ready {
+				status.Changes, next.cursor = g.buildChanges(state.Snapshot, conn.cursor)
+			}
+			next.message = &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}}
+			updates[conn.cursor] = next
+		}
+		conn.cursor = next.cursor
+		_ = conn.wire.SendMessage(&batch, protocol.Flow{}, protocol.FlagUrgent, next.message)
+	}
+	batch.Flush()
+}
+
+func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
+	isLeader, _ := g.witness.ReadProgress()
 	status := &wirev1.Status{
 		Incarnation:     uint64(g.incarnation),
 		Ready:           state.Status.Ready,
 		Index:           state.Snapshot.Index(),
-		AgeMs:           -1,
+		AgeMs:           state.AgeMs(),
 		CanLogin:        state.CheckLease(lease.Login) == nil,
 		CanDial:         state.CheckLease(lease.Dial) == nil,
 		Beacon:          g.beacon.Load(),
 		DiskCounter:     g.witness.DiskCounter(),
 		ClusterEpoch:    g.witness.ClusterEpoch(),
-		TopologyVersion: g.network.Version(),
 		Region:          state.Snapshot.Controller(g.id).GetRegion(),
+		IsLeader:        isLeader && state.Status.Quorum,
+		ViewIndex:       state.Snapshot.ViewVersion(),
+		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
+		TicketExpiryMs:  state.ServeDeadlineMs(),
 	}
 	if status.Beacon != nil {
 		status.BeaconAgeMs = max(0, state.Status.ClusterTime.UnixMilli()-status.Beacon.TimeMs)
 	}
-	if state.Status.AgeKnown {
-		status.AgeMs = state.Status.Age.Milliseconds()
-	}
-	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}}
+	return status
 }
 
 func (c *connection) checkLiveness(previousTick clock.Instant) {

@@ -7,16 +7,13 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // maxExplainedRouterCount bounds the ingresses from which ExplainRoute looks for a path.
 const maxExplainedRouterCount = 64
-
-// ListRouters returns the presence of each committed router, sorted by ID.
-func (g *Gateway) ListRouters() []routing.RouterStatus { return g.network.ListRouters() }
 
 // ListLinks returns the planned links and the reported ones.
 func (g *Gateway) ListLinks() []routing.LinkStatus {
@@ -27,22 +24,6 @@ func (g *Gateway) ListLinks() []routing.LinkStatus {
 func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
 	state := g.authority.ReadState()
 	return g.network.ListTerminators(&state, 0)
-}
-
-// ListProvisionalRecords returns up to limit distinct records that the log lacks.
-func (g *Gateway) ListProvisionalRecords(limit int) []*apiv1.TerminatorRecord {
-	var records []*apiv1.TerminatorRecord
-	seen := map[routing.TerminatorStatus]bool{}
-	for _, status := range g.ListTerminators() {
-		status.Binding = 0
-		if status.Provisional && status.Allowed && status.Online && !seen[status] && len(records) < limit {
-			seen[status] = true
-			records = append(records, &apiv1.TerminatorRecord{
-				ServiceId: uint32(status.Service), HostId: uint32(status.Host), RouterId: uint32(status.Router), Instance: status.Instance,
-			})
-		}
-	}
-	return records
 }
 
 // Circuits yields the circuits that this controller owns, by ingress and
@@ -97,11 +78,22 @@ func (g *Gateway) ExplainRoute(routers []ids.Router, service ids.Service) RouteE
 		if explanation.RouterCount++; explanation.Err == nil || explanation.RouterCount > maxExplainedRouterCount {
 			continue
 		}
-		var route routing.Route
-		route, explanation.Err = g.network.FindRoute(&state, router.ID, service, nil)
-		for _, id := range route.Primary.Routers() {
-			explanation.Path = append(explanation.Path, ids.Router(id))
-		}
+		explanation.Path, explanation.Err = g.findExamplePath(&state, router.ID, service)
 	}
 	return explanation
+}
+
+func (g *Gateway) findExamplePath(state *decision.State, ingress ids.Router, service ids.Service) (path []ids.Router, err error) {
+	if state.Snapshot.Service(service) == nil {
+		return nil, apierror.New(apierror.NoTerminator, "service_id=%d does not exist", service)
+	}
+	batch := g.network.NewTicketBatch(state, g.authority, ingress)
+	offer, err := batch.BuildOffer(service, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range offer.Route.GetRouters() {
+		path = append(path, ids.Router(id))
+	}
+	return path, batch.CheckOffer(&offer)
 }

@@ -31,7 +31,10 @@ type witnessAnswer struct {
 // arrive within witnessQueryTimeout. Their signatures are unverified.
 func (g *Gateway) QueryWitnesses(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 	witnesses := slices.DeleteFunc(g.listConnections(), func(conn *connection) bool { return conn.ingress == nil })
-	witnesses = witnesses[:min(len(witnesses), maxWitnessCount)]
+	return g.queryConnections(ctx, witnesses[:min(len(witnesses), maxWitnessCount)])
+}
+
+func (g *Gateway) queryConnections(ctx context.Context, witnesses []*connection) map[ids.Router]*wirev1.WitnessReport {
 	var random [8]byte
 	rand.Read(random[:])
 	nonce := binary.BigEndian.Uint64(random[:])

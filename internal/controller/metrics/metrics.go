@@ -141,6 +141,7 @@ func (e emitter) emitGateway(stats gateway.Stats) {
 	e.emit("circuits", "Circuits that the controller owns.", float64(stats.Circuits), nil)
 	e.emit("cached_sessions", "Identities with a verified session token in the cache.", float64(stats.CachedTokens), nil)
 	e.emit("queued_requests", "Router requests that wait for a worker.", float64(stats.QueuedRequests), nil)
+	e.emit("circuits_opened_total", "Circuits whose open an ingress reported.", float64(stats.OpenedCircuits), nil)
 	e.emit("circuits_delegated_total", "Circuits taken over or reconciled.", float64(stats.DelegatedCircuits), nil)
 	e.emit("circuits_rerouted_total", "Circuits given a new path.", float64(stats.ReroutedCircuits), nil)
 	e.emit("circuits_revoked_total", "Circuits closed by a revocation.", float64(stats.RevokedCircuits), nil)

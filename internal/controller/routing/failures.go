@@ -56,6 +56,14 @@ func (n *Network) noteLinkLoss(reporter *routerState, peerID ids.Router) {
 	}
 }
 
+// noteNewLink clears any suspicion, because the peer has completed a handshake.
+func (n *Network) noteNewLink(peerID ids.Router) {
+	if peer := n.routers[peerID]; peer != nil {
+		peer.failure.linkLostAt = 0
+		peer.failure.isSuspect = false
+	}
+}
+
 // noteLoss announces the end of router's current incarnation, once.
 func (n *Network) noteLoss(router *routerState) {
 	if router.failure.isLossAnnounced || router.incarnation == 0 {

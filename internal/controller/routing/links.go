@@ -61,6 +61,9 @@ func (r *Reporter) ReportLinks(report *wirev1.LinkReport) (err error) {
 				break
 			}
 			if link.Up && peerID != router.id {
+				if _, wasUp := router.links[peerID]; !wasUp {
+					network.noteNewLink(peerID)
+				}
 				links[peerID] = linkReport{min(link.RoundTripUs, maxRoundTripUs), ids.Incarnation(link.PeerIncarnation)}
 			} else if _, wasUp := links[peerID]; wasUp {
 				delete(links, peerID)

@@ -2,17 +2,17 @@ package routing
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -28,6 +28,9 @@ type testNetwork struct {
 	t         *testing.T
 	store     *store.Store
 	reporters map[uint32]*Reporter
+	now       clock.Instant
+	// lastHeard holds the routers that have fallen silent.
+	lastHeard map[uint32]clock.Instant
 }
 
 func newKey(id uint32) []byte { return bytes.Repeat([]byte{byte(id), byte(id >> 8)}, 16) }
@@ -41,7 +44,8 @@ func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testN
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &testNetwork{Network: NewNetwork(exchangeKey, ""), t: t, store: store.New(), reporters: map[uint32]*Reporter{}}
+	n := &testNetwork{t: t, now: 1, lastHeard: map[uint32]clock.Instant{}, store: store.New(), reporters: map[uint32]*Reporter{}}
+	n.Network = NewNetwork(Options{Controller: 1, ExchangeKey: exchangeKey, ReadClock: func() clock.Instant { return n.now }})
 	all := &apiv1.Selector{All: true}
 	objects := []proto.Message{
 		&apiv1.Service{Id: testService, Name: "wms"},
@@ -54,10 +58,15 @@ func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testN
 	}
 	n.put(objects...)
 	for id := uint32(1); int(id) <= len(regions); id++ {
-		n.reporters[id], _ = n.Connect(ids.Router(id), testIncarnation, "")
-		n.check(n.reporters[id].ReportLinks(&wirev1.LinkReport{Full: true}))
+		n.connect(id, testIncarnation)
 	}
 	return n
+}
+
+func (n *testNetwork) connect(id uint32, incarnation uint64) {
+	delete(n.lastHeard, id)
+	n.reporters[id], _ = n.Connect(ids.Router(id), &wirev1.Hello{Incarnation: incarnation}, func() clock.Instant { return cmp.Or(n.lastHeard[id], n.now) })
+	n.check(n.reporters[id].ReportLinks(&wirev1.LinkReport{Full: true}))
 }
 
 func (n *testNetwork) check(err error) {
@@ -88,202 +97,44 @@ func (n *testNetwork) addLinks(from uint32, roundTripUs uint32, peers ...uint32)
 	}
 }
 
-// bindHost binds host N through router N.
-func (n *testNetwork) bindHost(id uint32) {
-	n.check(n.reporters[id].ReportPresence(&wirev1.PresenceReport{Terminators: []*wirev1.Presence{
-		{ServiceId: testService, HostId: id, HostKey: newKey(id), Binding: uint64(id), Online: true},
-	}}))
+// bindHost binds host N, with binding N, through each of routers.
+func (n *testNetwork) bindHost(host uint32, routers ...uint32) {
+	for _, router := range routers {
+		n.check(n.reporters[router].ReportPresence(&wirev1.PresenceReport{Terminators: []*wirev1.Presence{
+			{ServiceId: testService, HostId: host, HostKey: newKey(host), Binding: uint64(host), Online: true},
+		}}))
+	}
 }
 
-func (n *testNetwork) findRoute(ingress uint32, request *wirev1.DialRequest) (Route, error) {
-	return n.reporters[ingress].FindRoute(&decision.State{Snapshot: n.store.Current(), Blocks: &decision.Blocks{}}, testService, request)
+// SignListener implements ListenerSigner without checking the proof.
+func (n *testNetwork) SignListener(*decision.State, *decision.Listener) (*decision.Statement, error) {
+	return &decision.Statement{}, nil
 }
 
-func (n *testNetwork) expectEgress(description string, ingress uint32, request *wirev1.DialRequest, expected ids.Router) {
+var noBlocks = decision.NewBlocks(nil)
+
+func (n *testNetwork) readState() *decision.State {
+	return &decision.State{Snapshot: n.store.Current(), Blocks: noBlocks}
+}
+
+func (n *testNetwork) buildOffer(ingress uint32, binding ids.Binding) (Offer, error) {
+	batch := n.NewTicketBatch(n.readState(), n, ids.Router(ingress))
+	offer, err := batch.BuildOffer(testService, binding)
+	n.check(err)
+	return offer, batch.CheckOffer(&offer)
+}
+
+func (n *testNetwork) expectDial(description string, ingress uint32, expected error) {
 	n.t.Helper()
-	for range 20 {
-		if route, err := n.findRoute(ingress, request); route.Egress != expected {
-			n.t.Fatalf("%s: egress = %d, error = %v, expected %d", description, route.Egress, err, expected)
-		}
+	if _, err := n.buildOffer(ingress, 0); !errors.Is(err, expected) {
+		n.t.Fatalf("%s: error = %v, expected %v", description, err, expected)
 	}
 }
 
-// isReachable is a depth-first search through transit routers, other than those of excluded.
-func isReachable(links map[linkKey]bool, transitCount, from, to uint32, excluded []uint32) bool {
-	visited := map[uint32]bool{from: true}
-	var visit func(uint32) bool
-	visit = func(router uint32) bool {
-		if links[newLinkKey(ids.Router(router), ids.Router(to))] && (router != from || len(excluded) != 2) {
-			return true
-		}
-		for next := uint32(1); next <= transitCount; next++ {
-			if next != to && !visited[next] && !slices.Contains(excluded, next) && links[newLinkKey(ids.Router(router), ids.Router(next))] {
-				if visited[next] = true; visit(next) {
-					return true
-				}
-			}
-		}
-		return false
-	}
-	return visit(from)
-}
-
-func TestPathsMatchExhaustiveSearch(t *testing.T) {
-	const transitCount, routerCount = 7, 10
-	backupCount := 0
-	for seed := range uint64(300) {
-		random := rand.New(rand.NewPCG(seed, 1))
-		n := newTestNetwork(t, transitCount, slices.Repeat([]string{"east"}, routerCount)...)
-		links, density := map[linkKey]bool{}, 15+random.IntN(50)
-		for transit := uint32(1); transit <= transitCount; transit++ {
-			for peer := transit + 1; peer <= routerCount; peer++ {
-				if random.IntN(100) < density {
-					n.addLinks(transit, random.Uint32N(50_000), peer)
-					links[newLinkKey(ids.Router(transit), ids.Router(peer))] = true
-				}
-			}
-		}
-		egress := 1 + random.Uint32N(routerCount)
-		n.bindHost(egress)
-		for ingress := uint32(1); ingress <= routerCount; ingress++ {
-			if ingress == egress {
-				continue
-			}
-			route, err := n.findRoute(ingress, nil)
-			primary, backup := route.Primary.Routers(), route.Backup.Routers()
-			if (err == nil) != isReachable(links, transitCount, ingress, egress, nil) ||
-				err == nil && (len(backup) > 0) != isReachable(links, transitCount, ingress, egress, primary) {
-				t.Fatalf("seed %d: %d to %d: primary = %v, backup = %v, error = %v, links = %v", seed, ingress, egress, primary, backup, err, links)
-			}
-			inner := []uint32{ingress, egress}
-			for _, path := range [][]uint32{primary, backup} {
-				for i := 1; i < len(path); i++ {
-					if path[0] != ingress || path[len(path)-1] != egress || !links[newLinkKey(ids.Router(path[i-1]), ids.Router(path[i]))] ||
-						i < len(path)-1 && slices.Contains(inner, path[i]) {
-						t.Fatalf("seed %d: primary = %v and backup = %v are not disjoint paths over %v", seed, primary, backup, links)
-					}
-					inner = append(inner, path[i])
-				}
-			}
-			backupCount += min(len(backup), 1)
-		}
-	}
-	if backupCount < 500 {
-		t.Errorf("backup count = %d, too few to exercise the search", backupCount)
-	}
-}
-
-func TestPathsSpreadAndFollowHints(t *testing.T) {
-	n := newTestNetwork(t, 3, "east", "east", "east", "east", "east")
-	n.addLinks(4, 1000, 1, 2, 3)
-	n.addLinks(5, 1000, 1, 2, 3)
-	n.addLinks(1, 1000, 2, 3)
-	n.bindHost(5)
-	countTransits := func(request *wirev1.DialRequest) (counts [4]int) {
-		for range 3000 {
-			route, err := n.findRoute(4, request)
-			if n.check(err); len(route.Primary.Routers()) != 3 {
-				t.Fatalf("path = %v, expected one transit router", route.Primary.Routers())
-			}
-			counts[route.Primary.Routers()[1]]++
-		}
-		return counts
-	}
-	if counts := countTransits(nil); slices.Min(counts[1:]) < 700 {
-		t.Errorf("counts = %v, expected about 1000 each", counts[1:])
-	}
-	avoided := []*wirev1.Link{{From: 1, To: 4}, {From: 2, To: 5}, {From: 4, To: 3}, {From: 4, To: 2}}
-	if counts := countTransits(&wirev1.DialRequest{AvoidLinks: avoided[:2]}); counts[3] != 3000 {
-		t.Errorf("counts = %v, expected only router 3", counts[1:])
-	}
-	n.expectEgress("hints that exclude everything", 4, &wirev1.DialRequest{AvoidLinks: avoided, AvoidEgresses: []uint32{5}, AvoidBindings: []uint64{5}}, 5)
-	draining := newRouter(1, "east", true)
-	draining.Draining = proto.Bool(true)
-	n.put(draining)
-	if counts := countTransits(nil); counts[1] != 0 {
-		t.Errorf("counts = %v, expected none through the draining router", counts[1:])
-	}
-}
-
-func TestLinkAndRouterPresence(t *testing.T) {
-	n := newTestNetwork(t, 1, "east", "east", "east")
-	n.addLinks(1, 1000, 2, 3)
-	n.bindHost(3)
-	expectError := func(description string, expected error) {
-		t.Helper()
-		if _, err := n.findRoute(2, nil); !errors.Is(err, expected) {
-			t.Fatalf("%s: error = %v, expected %v", description, err, expected)
-		}
-	}
-	up := &wirev1.LinkState{PeerId: 3, Up: true, PeerIncarnation: testIncarnation}
-	n.reportLink(1, &wirev1.LinkState{PeerId: 3})
-	expectError("one end reports the link down", apierror.NoPath)
-	version := n.Version()
-	n.reportLink(1, up)
-	if expectError("both ends report it up", nil); n.Version() == version {
-		t.Error("the version did not change when a link came up")
-	}
-
-	replaced := n.reporters[3]
-	n.reporters[3], _ = n.Connect(3, testIncarnation, "")
-	replaced.Disconnect()
-	n.check(replaced.ReportPresence(&wirev1.PresenceReport{Full: true}))
-	expectError("a replaced connection withdraws the terminator", nil)
-
-	n.reporters[3].Disconnect()
-	expectError("only a neighbor reaches the egress", nil)
-	n.reportLink(1, &wirev1.LinkState{PeerId: 3})
-	if expectError("nobody reaches the egress", apierror.NoTerminator); len(n.ListTerminators(&decision.State{Snapshot: n.store.Current(), Blocks: &decision.Blocks{}}, 0)) != 1 {
-		t.Error("the offline terminator is not listed")
-	}
-	n.reportLink(1, up)
-	expectError("the neighbor reaches the same incarnation again", nil)
-	n.reportLink(1, &wirev1.LinkState{PeerId: 3, Up: true, PeerIncarnation: testIncarnation + 1})
-	expectError("the egress restarted without its terminator", apierror.NoTerminator)
-}
-
-func TestSelectionOrder(t *testing.T) {
-	const ingress, near, far, farthest = 4, 5, 6, 7
-	n := newTestNetwork(t, 3, "east", "central", "west", "east", "east", "central", "west")
-	n.addLinks(1, 30_000, 2)
-	n.addLinks(1, 70_000, 3)
-	n.addLinks(1, 1000, ingress, near)
-	n.addLinks(2, 1000, far)
-	n.addLinks(3, 1000, farthest)
-	for _, id := range []uint32{farthest, far, near, ingress} {
-		n.bindHost(id)
-		n.expectEgress("a nearer host binds", ingress, nil, ids.Router(id))
-	}
-	n.put(&apiv1.HostSettings{Service: "wms", Host: "h4", Disabled: true})
-	n.expectEgress("disabled host", ingress, nil, near)
-	n.expectEgress("resumption on the disabled host", ingress, &wirev1.DialRequest{HostId: ingress, Binding: ingress}, ingress)
-	n.expectEgress("avoided binding", ingress, &wirev1.DialRequest{AvoidBindings: []uint64{near}}, far)
-	n.put(&apiv1.HostSettings{Service: "wms", Host: "h5", Cost: 50})
-	n.expectEgress("cost above the distance", ingress, nil, far)
-	n.put(&apiv1.HostSettings{Service: "wms", Host: "h6", Precedence: apiv1.Precedence_PRECEDENCE_STANDBY})
-	n.expectEgress("standby host", ingress, nil, near)
-	n.put(&apiv1.HostSettings{Service: "wms", Host: "h7", Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED})
-	n.expectEgress("preferred host", ingress, nil, farthest)
-	n.put(&apiv1.Identity{Name: "h7", PublicKey: newKey(99)})
-	n.expectEgress("host with a replaced key", ingress, nil, near)
-}
-
-func TestSelectionFavorsLessLoad(t *testing.T) {
-	n := newTestNetwork(t, 1, "east", "east", "east", "east")
-	n.addLinks(1, 1000, 2, 3, 4)
-	for id, load := range map[uint32]uint32{3: 9000, 4: 1000} {
-		n.bindHost(id)
-		n.reporters[id].ReportLoad(&wirev1.Heartbeat{CircuitCount: load})
-	}
-	counts := map[ids.Router]int{}
-	for range 10_000 {
-		route, err := n.findRoute(2, nil)
-		n.check(err)
-		counts[route.Egress]++
-	}
-	if counts[3] < 700 || counts[3] > 1300 {
-		t.Errorf("counts = %v, expected about a tenth on router 3", counts)
-	}
+// collectAfter advances the clock, and returns the changes since the last call.
+func (n *testNetwork) collectAfter(elapsed time.Duration) *wirev1.Changes {
+	n.now = n.now.Add(elapsed)
+	return cmp.Or(n.CollectChanges(n.readState()), &wirev1.Changes{})
 }
 
 func TestPlan(t *testing.T) {

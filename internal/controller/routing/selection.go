@@ -39,8 +39,8 @@ type terminatorSettings interface {
 // egress is one router of a listener.
 type egress struct {
 	node *node
-	// isLive is false for an egress that is suspect, or is only retained.
-	isLive bool
+	// isPresent is false for an egress that is only retained. isLive is also false for a suspect one.
+	isPresent, isLive bool
 }
 
 func (e egress) computeRank() (rank int) {
@@ -173,7 +173,7 @@ func (n *Network) listCandidates(layout *graph, service *serviceState) []*candid
 			reachable := announced.router.reachability.Load()
 			isPresent := reachable.alive && !announced.isOrphaned
 			if node := layout.nodes[id]; node != nil && (isPresent || announced.router.failure.retainedUntil != 0) {
-				added.egresses = append(added.egresses, egress{node, isPresent && !reachable.isSuspect})
+				added.egresses = append(added.egresses, egress{node, isPresent, isPresent && !reachable.isSuspect})
 			}
 		}
 		candidates = append(candidates, added)

@@ -47,7 +47,7 @@ type Offer struct {
 	Ticket *wirev1.Ticket
 	// Route is the best route to the first usable listener, or nil.
 	Route *wirev1.Route
-	// hasListener means that a listener takes the dial and has a live egress, whether or not it has a route.
+	// hasListener means that a listener takes the dial and has an egress that is present, whether or not it has a route.
 	hasListener bool
 }
 
@@ -127,7 +127,8 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	if !isKnown {
 		entry = b.finder.findEntry(key, constraints{})
 	}
-	takesDial := member.egresses[0].isLive && (isNamed || !member.isDisabled())
+	isPresent := slices.ContainsFunc(egresses, func(through egress) bool { return through.isPresent })
+	takesDial := isPresent && (isNamed || !member.isDisabled())
 	isUsable := takesDial && len(entry.Routes) > 0
 	offer.hasListener = offer.hasListener || takesDial
 	if len(ticket.Listeners) >= maxTicketListeners && !isNamed {
@@ -165,7 +166,7 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 	}
 	pass := token.Pass{
 		Controller: b.network.options.Controller,
-		Ingress:    b.finder.ingress.node.id,
+		Ingress:    b.finder.ingress.id,
 		Service:    claim.Service,
 		Binding:    claim.Binding,
 		ExpiresAt:  time.UnixMilli(statement.ExpiryMs),

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
@@ -135,4 +136,9 @@ func sortUnique[T cmp.Ordered](values []T) []T {
 	sorted := slices.Clone(values)
 	slices.Sort(sorted)
 	return slices.Clip(slices.Compact(sorted))
+}
+
+// IdentifyRouterPolicies returns a key that is equal for identities which the same use_router policies select.
+func (s *Snapshot) IdentifyRouterPolicies(identity ids.Identity) string {
+	return fmt.Sprint(s.rules.FindRules(apiv1.Action_ACTION_USE_ROUTER, policy.IdentitySide, s.findEntity(apiv1.Kind_KIND_IDENTITY, uint32(identity))))
 }

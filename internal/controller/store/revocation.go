@@ -64,6 +64,11 @@ func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
 	h.count++
 }
 
+// RevocationIndex returns the least index at which a state holds every revocation that s does.
+func (s *Snapshot) RevocationIndex() uint64 {
+	return max(s.accessVersion, s.index>>epochShift<<epochShift)
+}
+
 // RevocationsSince covers every transaction after index. A new cluster epoch may have undone any grant.
 func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 	history := &s.history

@@ -33,13 +33,13 @@ func (u *laneUsage) refresh(now clock.Instant) *laneUsage {
 	return u
 }
 
-// tryInline runs request if its lane is idle and within budget. It takes no lock.
-func (s *Scheduler) tryInline(lane *Lane, request *Request) bool {
-	if !request.Cheap || lane.unfinishedCount.Load() > 0 || lane.usage.refresh(request.ArrivedAt).inlineCount >= s.inlineBudget.Load() {
+// AdmitInline reports whether the submitter may run a cheap task of lane itself, because the lane
+// is idle and within its budget. It takes no lock. Calls for one lane must not overlap.
+func (s *Scheduler) AdmitInline(lane *Lane, arrivedAt clock.Instant) bool {
+	if lane.unfinishedCount.Load() > 0 || lane.usage.refresh(arrivedAt).inlineCount >= s.inlineBudget.Load() {
 		return false
 	}
 	lane.usage.inlineCount++
-	request.Task.Run()
 	return true
 }
 

@@ -20,19 +20,20 @@ import (
 // Class is a kind of request with a guaranteed share of the workers.
 type Class uint8
 
-// Background covers delegation of intact circuits and other work that no user waits for.
+// Reroute covers routes and blocks. Background covers tickets, circuit reports and other work that no user waits for.
 const (
 	Reroute Class = iota
 	Dial
 	Login
 	Lookup
 	Background
-	classCount
+	// ClassCount exceeds every Class.
+	ClassCount
 )
 
 // classes gives each class its weight and the tasks in one turn of a lane.
 // Cheap tasks run in batches, whose replies share one write.
-var classes = [classCount]struct{ weight, turnLength int }{
+var classes = [ClassCount]struct{ weight, turnLength int }{
 	Reroute:    {4, 1},
 	Dial:       {4, maxTurnLength},
 	Login:      {3, 2},
@@ -78,8 +79,6 @@ type Request struct {
 	Class Class
 	// Required tasks are never shed. Their source must call WaitForRoom instead.
 	Required bool
-	// Cheap tasks may run inside Submit. Submissions to their lane must not overlap.
-	Cheap    bool
 	Identity uint32
 	// Size is the memory that the task holds, in bytes.
 	Size      int
@@ -131,7 +130,7 @@ type Scheduler struct {
 	mutex         sync.Mutex
 	laneScheduled sync.Cond
 	laneDrained   sync.Cond
-	classes       [classCount]classState
+	classes       [ClassCount]classState
 	virtualTime   time.Duration
 	// idleBulkCount is how many more workers may run bulk classes.
 	idleBulkCount int
@@ -179,11 +178,8 @@ func (s *Scheduler) QueuedCount() int {
 	return count
 }
 
-// Submit runs request, queues it on lane, or refuses it at once.
+// Submit queues request on lane, or refuses it at once.
 func (s *Scheduler) Submit(lane *Lane, request Request) {
-	if s.tryInline(lane, &request) {
-		return
-	}
 	if reason := s.enqueue(lane, request); reason != "" {
 		request.Task.Refuse(NewOverloadError(reason))
 	}

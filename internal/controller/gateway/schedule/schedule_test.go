@@ -24,7 +24,6 @@ type source struct {
 	identity            uint32
 	cost                time.Duration
 	runCount, shedCount int
-	cheap               bool
 	required            bool
 	lastRefusal         error
 }
@@ -48,7 +47,7 @@ func (sim *simulation) submit(from *source, count int) {
 			run:    func() { from.runCount++; sim.now = sim.now.Add(from.cost) },
 			refuse: func(err error) { from.shedCount++; from.lastRefusal = err },
 		}
-		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Identity: from.identity, Required: from.required, Cheap: from.cheap, ArrivedAt: sim.now})
+		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Identity: from.identity, Required: from.required, ArrivedAt: sim.now})
 	}
 }
 
@@ -68,13 +67,13 @@ func TestOverloadedClassesGetTheirShares(t *testing.T) {
 	sim := newSimulation()
 	sources := map[Class]*source{}
 	totalWeight := 0
-	for class := range classCount {
+	for class := range ClassCount {
 		sources[class] = &source{lane: &Lane{}, class: class, cost: 20 * time.Microsecond * time.Duration(class+1)}
 		totalWeight += classes[class].weight
 	}
 	const duration = 5 * time.Second
 	sim.runFor(duration, func() {
-		for class := range classCount {
+		for class := range ClassCount {
 			for identity := range uint32(50) {
 				sources[class].identity = identity
 				sim.submit(sources[class], 1)
@@ -143,7 +142,7 @@ func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
 	next, done := 0, make(chan struct{})
 	for i := range taskCount {
 		scheduler.WaitForRoom(lane)
-		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(classCount)), Required: true, Cheap: i%5 > 0, Task: testTask{run: func() {
+		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(ClassCount)), Required: true, Task: testTask{run: func() {
 			if next != i {
 				t.Errorf("task %d ran at position %d", i, next)
 			}
@@ -157,10 +156,11 @@ func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
 
 func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 	sim := newSimulation()
-	countInline := func() int {
-		from := &source{lane: &Lane{}, class: Dial, cheap: true}
-		sim.submit(from, 2*maxInlineBudget)
-		return from.runCount
+	countInline := func() (count int) {
+		for lane := new(Lane); sim.scheduler.AdmitInline(lane, 1); {
+			count++
+		}
+		return count
 	}
 	for range 100 {
 		sim.scheduler.adjustInlineBudget(maxPollDelay)

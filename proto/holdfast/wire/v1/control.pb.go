@@ -2941,7 +2941,9 @@ type LookupRequest struct {
 	// Digest of the view that the device holds.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Asks for the directory in place of the view. It needs no token.
-	Directory     bool `protobuf:"varint,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory bool `protobuf:"varint,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Routers that the directory should list by name, beside the best ones.
+	Routers       []string `protobuf:"bytes,6,rep,name=routers,proto3" json:"routers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3009,6 +3011,13 @@ func (x *LookupRequest) GetDirectory() bool {
 		return x.Directory
 	}
 	return false
+}
+
+func (x *LookupRequest) GetRouters() []string {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
 }
 
 type LookupReply struct {
@@ -4885,13 +4894,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"keySetHash\"u\n" +
 	"\tKeysReply\x12,\n" +
 	"\x04time\x18\x01 \x01(\v2\x18.holdfast.wire.v1.SignedR\x04time\x12:\n" +
-	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xaa\x01\n" +
+	"\akey_set\x18\x02 \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\"\xc4\x01\n" +
 	"\rLookupRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
 	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
-	"\tdirectory\x18\x05 \x01(\bR\tdirectory\"O\n" +
+	"\tdirectory\x18\x05 \x01(\bR\tdirectory\x12\x18\n" +
+	"\arouters\x18\x06 \x03(\tR\arouters\"O\n" +
 	"\vLookupReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +

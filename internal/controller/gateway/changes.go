@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// collectInterval is how often changes of presence are collected.
+	collectInterval = 25 * time.Millisecond
+	// changeRetention is how long a collected change is kept for the connections that have not had it.
+	changeRetention = 20 * protocol.StatusInterval
+	// maxPresenceChanges bounds Changes.presence. Beyond it, routers ask again for everything.
+	maxPresenceChanges = 8192
+	// maxLostLinks bounds Changes.lost_links. An ingress that is not told of one finds out by itself.
+	maxLostLinks = 1024
+	// maxEagerConnections is the number of routers up to which any change is worth an early round of statuses.
+	maxEagerConnections = 256
+)
+
+// changeCursor says what one connection has been told.
+type changeCursor struct {
+	// index is a log index, and sequence is the number of entries of a changeLog.
+	index, sequence uint64
+}
+
+// changeLog holds the recent changes of presence. It is safe for concurrent use.
+type changeLog struct {
+	// mutex is a leaf.
+	mutex   sync.Mutex
+	entries []loggedChanges
+	// droppedCount is the number of entries before entries[0].
+	droppedCount uint64
+}
+
+type loggedChanges struct {
+	changes *wirev1.Changes
+	addedAt time.Time
+}
+
+func (l *changeLog) add(changes *wirev1.Changes, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.entries) > 0 && now.Sub(l.entries[0].addedAt) > changeRetention {
+		l.entries = l.entries[1:]
+		l.droppedCount++
+	}
+	l.entries = append(l.entries, loggedChanges{changes, now})
+}
+
+// listSince returns the entries after sequence, whether none of them is missing, and the sequence after them.
+func (l *changeLog) listSince(sequence uint64) (entries []loggedChanges, isComplete bool, next uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.entries[max(sequence, l.droppedCount)-l.droppedCount:], sequence >= l.droppedCount, l.droppedCount + uint64(len(l.entries))
+}
+
+// runChangeLoop collects changes, and hastens the statuses that carry them.
+func (g *Gateway) runChangeLoop() {
+	ticker := time.NewTicker(collectInterval)
+	defer ticker.Stop()
+	var accessVersion uint64
+	for {
+		select {
+		case <-ticker.C:
+		case <-g.ctx.Done():
+			return
+		}
+		state := g.authority.ReadState()
+		changes := g.network.CollectChanges(&state)
+		if changes != nil {
+			g.changes.add(changes, time.Now())
+		}
+		hasChanged := changes != nil || state.Snapshot.AccessVersion() != accessVersion
+		accessVersion = state.Snapshot.AccessVersion()
+		if len(changes.GetAvoidedRouters()) > 0 || hasChanged && g.ingressCount.Load() <= maxEagerConnections {
+			g.earlyStatusCount.Store(statusSlotCount)
+		}
+	}
+}
+
+// buildChanges returns what happened after cursor, or nil, and the cursor after that.
+func (g *Gateway) buildChanges(snapshot *store.Snapshot, cursor changeCursor) (*wirev1.Changes, changeCursor) {
+	entries, isComplete, sequence := g.changes.listSince(cursor.sequence)
+	next := changeCursor{max(cursor.index, snapshot.Index()), sequence}
+	revocations := snapshot.RevocationsSince(cursor.index)
+	if len(entries) == 0 && isComplete && revocations.IsEmpty() {
+		return nil, next
+	}
+	changes := mergeChanges(entries)
+	if !revocations.IsEmpty() {
+		changes.RevocationIndex = snapshot.RevocationIndex()
+	}
+	if changes.Everything = revocations.All || !isComplete || len(changes.Presence) > maxPresenceChanges; changes.Everything {
+		changes.Presence = nil
+		return changes, next
+	}
+	changes.Identities = convertIDs(revocations.Identities)
+	changes.Services = convertIDs(revocations.Services)
+	changes.Routers = convertIDs(revocations.Routers)
+	return changes, next
+}
+
+func mergeChanges(entries []loggedChanges) *wirev1.Changes {
+	merged, presence := &wirev1.Changes{}, map[uint32]*wirev1.ServiceChange{}
+	for _, entry := range entries {
+		for _, change := range entry.changes.Presence {
+			presence[change.ServiceId] = change
+		}
+		merged.LostRouters = append(merged.LostRouters, entry.changes.LostRouters...)
+		merged.AvoidedRouters = append(merged.AvoidedRouters, entry.changes.AvoidedRouters...)
+		merged.LostLinks = append(merged.LostLinks, entry.changes.LostLinks...)
+		merged.HasNewLinks = merged.HasNewLinks || entry.changes.HasNewLinks
+	}
+	slices.Sort(merged.AvoidedRouters)
+	merged.AvoidedRouters = slices.Compact(merged.AvoidedRouters)
+	merged.LostLinks = merged.LostLinks[:min(len(merged.LostLinks), maxLostLinks)]
+	merged.Presence = slices.Collect(maps.Values(presence))
+	return merged
+}
+
+func convertIDs[ID ~uint32](typed []ID) []uint32 {
+	converted := make([]uint32, len(typed))
+	for i, id := range typed {
+		converted[i] = uint32(id)
+	}
+	return converted
+}
