@@ -127,6 +127,34 @@ func TestRefusalIsFinal(t *testing.T) {
 	}
 }
 
+func TestDeliveredStreamIsNeverRefused(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	n.intercept = func(frame *testFrame) bool { return frame.direction == toHost }
+	client := n.dial(DialOptions{EarlyData: []byte("print")})
+	n.run(time.Second)
+	n.accepted[0].Abort(n.now)
+	n.run(20 * time.Second)
+	n.intercept = nil
+	if n.run(5 * time.Second); !client.HasEnded() || client.IsRefused() || len(n.accepted) != 1 {
+		t.Errorf("is_refused=%t accepted_count=%d error = %v", client.IsRefused(), len(n.accepted), client.endError)
+	}
+}
+
+func TestReplayedOpenDoesNotMoveStream(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	frames := n.capture()
+	for range 2 {
+		client.openCircuit()
+		n.run(time.Second)
+	}
+	n.deliver((*frames)[0])
+	must(host.Write(n.now, []byte("push")))
+	if n.run(testRoundTrip); n.readAll(client.Stream) != "push" {
+		t.Error("the host sent on the circuit of a replayed open")
+	}
+}
+
 func TestKnownCallerIsCheckedForEachStream(t *testing.T) {
 	for expected, change := range map[apierror.Code]func(n *network){
 		apierror.Unauthenticated: func(n *network) { n.run(token.MaxSessionLifetime) },

@@ -122,7 +122,7 @@ func FuzzVerifyPass(f *testing.F) {
 	valid := key.AppendSealed(nil, testPass)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, sealed []byte) {
-		if _, _, ok := ParsePass(sealed); key.Verify(sealed, 2, 3, 4) && !(ok && bytes.Equal(sealed, valid)) {
+		if _, _, ok := ParsePass(sealed); key.Verify(sealed, 2, 3, 4) && (!ok || !bytes.Equal(sealed, valid)) {
 			t.Errorf("accepted a pass that was never sealed: %x", sealed)
 		}
 	})

@@ -254,12 +254,14 @@ func (m *Machine) Flush(now clock.Instant) {
 	m.updateTimeout(now)
 }
 
+func (m *Machine) canSend() bool { return m.sender.canSend() && !m.IsPeerClosed() }
+
 func (m *Machine) sendPending(now clock.Instant) {
 	sender := &m.sender
 	if sender.flightSize() > 0 || sender.canSend() || now >= m.receiver.ackAt {
 		m.leaveFailedRoute(now)
 	}
-	for sender.canSend() && now >= sender.congestion.sendAt && !m.IsPeerClosed() {
+	for m.canSend() && now >= sender.congestion.sendAt {
 		var outgoing Segment
 		if sender.next == sender.highest {
 			m.account.recordTransmission()
@@ -282,7 +284,7 @@ func (m *Machine) Deadline() clock.Instant {
 	if m.link != linkAttached || m.isStopped {
 		return deadline
 	}
-	if m.sender.canSend() {
+	if m.canSend() {
 		deadline = min(deadline, m.sender.congestion.sendAt)
 	}
 	return min(deadline, m.receiver.ackAt)
