@@ -22,9 +22,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/token"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -47,7 +48,7 @@ type fixture struct {
 
 // throttledNetwork counts its dials, and limits its connections to 320 KiB/s while throttled is set.
 type throttledNetwork struct {
-	wire.TCP
+	transport.TCP
 	throttled atomic.Bool
 	dialCount atomic.Int64
 }
@@ -166,56 +167,53 @@ func (f *fixture) deleteObject(kind apiv1.Kind, name string) {
 }
 
 // dialRouter completes the client's half of a TLS 1.3 handshake, which precedes the router's decision.
-func (f *fixture) dialRouter(credentials *pki.Credentials, protocol string) *tls.Conn {
+func (f *fixture) dialRouter(credentials *pki.Credentials, protocolName string) *tls.Conn {
 	presented := *credentials
 	presented.ClusterID, presented.Roots = f.plan.Admin.ClusterID, f.plan.Admin.Roots
-	conn := must(wire.DialTLS(f.t.Context(), wire.TCP{}, f.router.Address(), presented.ClientTLS(protocol, pki.RoleRouter)))
+	conn := must(transport.DialTLS(f.t.Context(), transport.TCP{}, f.router.Address(), presented.ClientTLS(protocolName, pki.RoleRouter)))
 	f.t.Cleanup(func() { _ = conn.NetConn().Close() })
 	return conn
 }
 
 // device speaks the edge protocol without the SDK's checks and retries.
 type device struct {
-	fixture     *fixture
-	credentials *pki.Credentials
-	transport   *tls.Conn
-	frames      *wire.Conn
-	beacon      *wirev1.Beacon
+	fixture       *fixture
+	credentials   *pki.Credentials
+	secured       *tls.Conn
+	frames        *transport.Conn
+	beacon        *wirev1.Beacon
+	lastRequestID uint64
 }
 
 func (f *fixture) connectDevice(credentials *pki.Credentials) *device {
-	d := &device{fixture: f, credentials: credentials, transport: f.dialRouter(credentials, wire.ProtocolEdge)}
-	d.frames = wire.NewConn(d.transport, wire.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 256 << 20})
+	d := &device{fixture: f, credentials: credentials, secured: f.dialRouter(credentials, protocol.Edge)}
+	d.frames = transport.NewConn(d.secured, transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 256 << 20})
 	d.beacon = d.receiveMessage().GetWelcome().GetBeacon()
 	return d
 }
 
 func (d *device) sendMessage(message *wirev1.DeviceMessage) {
-	if err := d.frames.SendMessage(message); err != nil {
+	if err := d.frames.SendMessage(nil, protocol.Flow{}, 0, message); err != nil {
 		d.fixture.t.Fatal(err)
 	}
 }
 
 func (d *device) receiveMessage() *wirev1.EdgeMessage {
 	message := new(wirev1.EdgeMessage)
-	_ = d.transport.SetReadDeadline(time.Now().Add(waitTimeout))
+	_ = d.secured.SetReadDeadline(time.Now().Add(waitTimeout))
 	if err := d.frames.ReadMessage(message); err != nil {
 		d.fixture.t.Fatal(err)
 	}
 	return message
 }
 
-// sendRequest returns the next message other than a Welcome, and its error.
+// sendRequest returns the request's reply and its error.
 func (d *device) sendRequest(request *wirev1.DeviceMessage) (*wirev1.EdgeMessage, error) {
-	if request.GetOpen() == nil {
-		request.RequestId = 1
-	}
+	d.lastRequestID++
+	request.RequestId = d.lastRequestID
 	d.sendMessage(request)
 	for {
-		switch reply := d.receiveMessage(); {
-		case reply.GetClose() != nil:
-			return reply, apierror.FromProto(reply.GetClose().Error)
-		case reply.GetWelcome() == nil:
+		if reply := d.receiveMessage(); reply.RequestId == request.RequestId {
 			return reply, apierror.FromProto(reply.GetError())
 		}
 	}
@@ -231,12 +229,19 @@ func (d *device) fetchToken() string {
 	return must(d.sendRequest(d.buildLogin())).GetLogin().Token
 }
 
-func buildOpen(channel uint64, sessionToken string) *wirev1.DeviceMessage {
-	return &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Open{Open: &wirev1.OpenChannel{Channel: channel, Service: "echo", Token: sessionToken}}}
+// buildDial presents sessionToken, and returns the request with which a dial starts.
+func (d *device) buildDial(sessionToken string) *wirev1.DeviceMessage {
+	d.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Present{Present: &wirev1.Present{Token: sessionToken}}})
+	return &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: &wirev1.Resolve{Service: "echo"}}}
 }
 
-func buildBind(instance string) *wirev1.DeviceMessage {
-	return &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: &wirev1.Bind{Service: "echo", Instance: instance, Binding: 1}}}
+func (d *device) buildBind(instance string) *wirev1.DeviceMessage {
+	handshakeKey := make([]byte, 65)
+	binding := protocol.DeriveBinding(d.credentials.Key.Public().(ed25519.PublicKey), handshakeKey)
+	return &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: &wirev1.BindRequest{
+		Service: "echo", Instance: instance, Binding: uint64(binding), HandshakeKey: handshakeKey,
+		Proof: token.SignListener(d.credentials.Key, d.credentials.ClusterID, "echo", binding, handshakeKey),
+	}}}
 }
 
 func (d *device) expectRefusal(description string, request *wirev1.DeviceMessage, expected apierror.Code) {

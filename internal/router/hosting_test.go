@@ -64,6 +64,6 @@ func TestRouterHostedTerminator(t *testing.T) {
 	}
 	f.waitUntil("the router holds no circuit", func() bool {
 		stats := f.router.Stats()
-		return stats.IngressCircuits+stats.EgressCircuits == 0
+		return stats.IngressCircuits+stats.Terminators == 0
 	})
 }

@@ -11,7 +11,8 @@ import (
 
 func TestOversizedRequestIsRefused(t *testing.T) {
 	f := startFixture(t, 0)
-	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).expectRefusal("dial", buildOpen(1, strings.Repeat("x", 60<<10)), apierror.InvalidArgument)
+	request := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Token: strings.Repeat("x", 60<<10)}}}
+	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).expectRefusal("lookup", request, apierror.InvalidArgument)
 }
 
 func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
@@ -44,7 +45,15 @@ func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
 
 func TestInstanceMustBeUTF8(t *testing.T) {
 	f := startFixture(t, 0)
-	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).expectRefusal("bind", buildBind("\xff"), apierror.InvalidArgument)
+	host := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device"))
+	host.expectRefusal("bind", host.buildBind("\xff"), apierror.InvalidArgument)
+}
+
+func TestHostCannotTakeAnotherBinding(t *testing.T) {
+	f := startFixture(t, 0)
+	host, other := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")), f.connectDevice(f.issueCredentials(pki.RoleIdentity, "other"))
+	other.expectRefusal("bind", host.buildBind(""), apierror.InvalidArgument)
+	must(host.sendRequest(host.buildBind("")))
 }
 
 func TestReplacedKeyDoesNotExhaustConnectionLimit(t *testing.T) {

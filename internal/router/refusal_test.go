@@ -11,7 +11,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -34,7 +35,7 @@ func (f *fixture) replaceKey(credentials *pki.Credentials) *pki.Credentials {
 // connectLink returns a link from the router "edge" on which a heartbeat has arrived.
 func (f *fixture) connectLink() (conn net.Conn) {
 	f.waitUntil("the router accepts its neighbor", func() bool {
-		conn = f.dialRouter(f.issueCredentials(pki.RoleRouter, "edge"), wire.ProtocolLink)
+		conn = f.dialRouter(f.issueCredentials(pki.RoleRouter, "edge"), protocol.Link)
 		_, err := conn.Read(make([]byte, 1))
 		return err == nil
 	})
@@ -45,7 +46,7 @@ func (f *fixture) connectLink() (conn net.Conn) {
 // A controller that has just started wraps that error in NOT_READY.
 func (d *device) expectAuthorizedDial(sessionToken string) {
 	d.fixture.t.Helper()
-	if _, err := d.sendRequest(buildOpen(1, sessionToken)); err == nil || !strings.Contains(err.Error(), apierror.NoTerminator.Error()) {
+	if _, err := d.sendRequest(d.buildDial(sessionToken)); err == nil || !strings.Contains(err.Error(), apierror.NoTerminator.Error()) {
 		d.fixture.t.Errorf("authorized dial: error=%v, expected NO_TERMINATOR", err)
 	}
 }
@@ -59,19 +60,19 @@ func TestHandshakeRefusesWrongCertificate(t *testing.T) {
 	stolenChain, anonymous := *identity, *identity
 	stolenChain.Key, anonymous.Chain = pki.GenerateKey(), nil
 	for _, testCase := range []struct {
-		name        string
-		credentials *pki.Credentials
-		protocol    string
+		name         string
+		credentials  *pki.Credentials
+		protocolName string
 	}{
-		{"no certificate", &anonymous, wire.ProtocolEdge},
-		{"certificate without its key", &stolenChain, wire.ProtocolEdge},
-		{"identity of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleIdentity, identity.ID, "device", identity.Key, now)), wire.ProtocolEdge},
-		{"router of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleRouter, neighbor.ID, "edge", neighbor.Key, now)), wire.ProtocolLink},
-		{"router as a device", neighbor, wire.ProtocolEdge},
-		{"device as a router", must(f.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, neighbor.ID, "edge", neighbor.Key, now)), wire.ProtocolLink},
-		{"router with an unenrolled key", f.replaceKey(neighbor), wire.ProtocolLink},
+		{"no certificate", &anonymous, protocol.Edge},
+		{"certificate without its key", &stolenChain, protocol.Edge},
+		{"identity of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleIdentity, identity.ID, "device", identity.Key, now)), protocol.Edge},
+		{"router of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleRouter, neighbor.ID, "edge", neighbor.Key, now)), protocol.Link},
+		{"router as a device", neighbor, protocol.Edge},
+		{"device as a router", must(f.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, neighbor.ID, "edge", neighbor.Key, now)), protocol.Link},
+		{"router with an unenrolled key", f.replaceKey(neighbor), protocol.Link},
 	} {
-		if size := readUntilClosed(t, testCase.name, f.dialRouter(testCase.credentials, testCase.protocol), refusalTimeout); size != 0 {
+		if size := readUntilClosed(t, testCase.name, f.dialRouter(testCase.credentials, testCase.protocolName), refusalTimeout); size != 0 {
 			t.Errorf("%s: received size=%d, expected 0", testCase.name, size)
 		}
 	}
@@ -83,7 +84,7 @@ func TestDeletedRouterLosesItsLink(t *testing.T) {
 	f.connectLink()
 	f.deleteObject(apiv1.Kind_KIND_ROUTER, "edge")
 	f.waitUntil("a new link is refused", func() bool {
-		_, err := f.dialRouter(credentials, wire.ProtocolLink).Read(make([]byte, 1))
+		_, err := f.dialRouter(credentials, protocol.Link).Read(make([]byte, 1))
 		return err != nil
 	})
 }
@@ -97,8 +98,8 @@ func TestUnenrolledAndRevokedDevicesAreRefused(t *testing.T) {
 	unenrolled := f.connectDevice(f.replaceKey(credentials))
 	expectNoAccess := func(name string, refused *device) {
 		refused.expectRefusal(name+" login", refused.buildLogin(), apierror.Unauthenticated)
-		refused.expectRefusal(name+" dial", buildOpen(3, sessionToken), apierror.Unauthenticated)
-		refused.expectRefusal(name+" bind", buildBind(""), apierror.Unauthenticated)
+		refused.expectRefusal(name+" dial", refused.buildDial(sessionToken), apierror.Unauthenticated)
+		refused.expectRefusal(name+" bind", refused.buildBind(""), apierror.Unauthenticated)
 	}
 	expectNoAccess("unenrolled", unenrolled)
 	f.deleteObject(apiv1.Kind_KIND_IDENTITY, "device")
@@ -112,11 +113,11 @@ func TestForgedReplayedAndExpiredTokensAreRefused(t *testing.T) {
 	sessionToken, otherToken := holder.fetchToken(), other.fetchToken()
 	holder.expectAuthorizedDial(sessionToken)
 	forged := sessionToken[:strings.LastIndexByte(sessionToken, '.')] + otherToken[strings.LastIndexByte(otherToken, '.'):]
-	holder.expectRefusal("forged token", buildOpen(3, forged), apierror.Unauthenticated)
-	other.expectRefusal("replayed token", buildOpen(1, sessionToken), apierror.Unauthenticated)
+	holder.expectRefusal("forged token", holder.buildDial(forged), apierror.Unauthenticated)
+	other.expectRefusal("replayed token", other.buildDial(sessionToken), apierror.Unauthenticated)
 	other.expectRefusal("replayed login", holder.buildLogin(), apierror.Unauthenticated)
 	time.Sleep(sessionTTL)
-	holder.expectRefusal("expired token", buildOpen(5, sessionToken), apierror.Unauthenticated)
+	holder.expectRefusal("expired token", holder.buildDial(sessionToken), apierror.Unauthenticated)
 	if stats := f.router.Stats(); stats.IngressCircuits != 0 {
 		t.Errorf("ingress_circuits=%d, expected 0", stats.IngressCircuits)
 	}
@@ -126,17 +127,17 @@ func TestInvalidFrameClosesConnection(t *testing.T) {
 	f := startFixture(t, 0)
 	for name, frame := range map[string][]byte{
 		// Only the header is sent, so the refusal cannot depend on the payload.
-		"oversized frame": {0xff, 0xff, 0xff, 0xff, byte(wire.FrameSegment)},
-		"unknown type":    {0, 0, 0, 0, 0xff},
-		"truncated route": {0, 0, 0, 2, byte(wire.FrameRouted), 0, 3},
-		"invalid message": {0, 0, 0, 1, byte(wire.FrameMessage), 0xff},
+		"oversized frame": {byte(protocol.FrameChannel) << 1, 0x0f, 0xff, 0xff, 0},
+		"unknown type":    {0xfe, 0, 0, 0, 0},
+		"truncated route": {byte(protocol.FrameRouted) << 1, 0, 0, 2, 0, 0, 3},
+		"invalid message": {byte(protocol.FrameMessage) << 1, 0, 0, 1, 0, 0xff},
 	} {
-		for protocol, conn := range map[string]net.Conn{
-			wire.ProtocolEdge: f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).transport,
-			wire.ProtocolLink: f.connectLink(),
+		for protocolName, conn := range map[string]net.Conn{
+			protocol.Edge: f.dialRouter(f.issueCredentials(pki.RoleIdentity, "device"), protocol.Edge),
+			protocol.Link: f.connectLink(),
 		} {
 			must(conn.Write(frame))
-			readUntilClosed(t, name+" on "+protocol, conn, refusalTimeout)
+			readUntilClosed(t, name+" on "+protocolName, conn, refusalTimeout)
 		}
 	}
 }
@@ -152,7 +153,7 @@ func TestUnfinishedHandshakesTimeOutAndDelayNoDevice(t *testing.T) {
 	}
 	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).fetchToken()
 	for _, conn := range stalled {
-		if readUntilClosed(t, "unfinished handshake", conn, wire.HandshakeTimeout+refusalTimeout); t.Failed() {
+		if readUntilClosed(t, "unfinished handshake", conn, transport.HandshakeTimeout+refusalTimeout); t.Failed() {
 			return
 		}
 	}
@@ -165,6 +166,6 @@ func TestConnectionsOfOneIdentityAreLimited(t *testing.T) {
 	for range connectionLimit {
 		f.connectDevice(credentials)
 	}
-	readUntilClosed(t, "connection above the limit", f.dialRouter(credentials, wire.ProtocolEdge), refusalTimeout)
+	readUntilClosed(t, "connection above the limit", f.dialRouter(credentials, protocol.Edge), refusalTimeout)
 	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).fetchToken()
 }
