@@ -33,7 +33,7 @@ type Device struct {
 	account       *account
 	sourceAddress string
 	client        *ingress.Client
-	// host is nil until the first bind.
+	// host is nil until the device first binds or sends as a host.
 	host *egress.Host
 	// pendingBinds holds the recent binds, so that an answer that follows an unbind binds nothing.
 	pendingBinds map[uint64]*pendingBind
@@ -67,8 +67,7 @@ func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, fl
 		}
 		return err == nil
 	case protocol.FrameRouted:
-		// A host may send before it binds on a new connection.
-		return d.host == nil || d.server.egress.HandleHostFrame(now, d.host, flags, payload)
+		return d.server.egress.HandleHostFrame(now, d.acquireHost(), flags, payload)
 	case protocol.FrameMessage:
 		message := new(wirev1.DeviceMessage)
 		if message.UnmarshalVT(payload) != nil {
@@ -82,6 +81,14 @@ func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, fl
 		return true
 	}
 	return false
+}
+
+func (d *Device) acquireHost() *egress.Host {
+	if d.host == nil {
+		d.host = egress.NewHost(d.conn)
+		d.pendingBinds = map[uint64]*pendingBind{}
+	}
+	return d.host
 }
 
 func checkSize(message *wirev1.DeviceMessage, size int) error {

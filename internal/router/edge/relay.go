@@ -112,10 +112,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 		d.replyError(requestID, apierror.ToProto(err))
 		return
 	}
-	if d.host == nil {
-		d.host = egress.NewHost(d.conn)
-		d.pendingBinds = map[uint64]*pendingBind{}
-	}
+	host := d.acquireHost()
 	if len(d.pendingBinds) > 2*egress.MaxBindCount {
 		clear(d.pendingBinds)
 	}
@@ -127,7 +124,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 		grant := reply.GetBind()
 		var err error = apierror.New(apierror.Rejected, "binding=%x was unbound while its bind was unanswered", request.Binding)
 		if grant != nil && !pending.isCancelled {
-			err = d.server.egress.Bind(now, d.host, &wirev1.Presence{
+			err = d.server.egress.Bind(now, host, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
 				Binding: request.Binding, Online: true, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
 			}, grant)
