@@ -36,7 +36,7 @@ hashes has the same limit. Histories can part only where a leader starts, so eac
 each term, for 4,096 checkpoints. The first entry alone is not enough: it is empty, and equal under two leaders of one term.
 
 Members of v0.2.0 have snapshots at different indexes and no hash. The leader starts one with an entry that v0.2.0 reads as an abort.
-A rolling upgrade of five controllers with a snapshot of 420,000 identities refused 0 of 190 writes.
+A rolling upgrade of five controllers with 420,000 identities and a version 1 snapshot refused 0 of 190 writes.
 
 A mismatch used to fence the member that was behind, and told the operator to empty it. That member held the acknowledged write.
 
