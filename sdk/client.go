@@ -20,7 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/stream"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -70,7 +70,7 @@ func Open(ctx context.Context, identityFile string, optionList ...Option) (*Clie
 	}
 	opened := New(credentials, optionList...)
 	opened.saver = pki.NewSaver(identityFile, credentials, opened.options.logger)
-	opened.enrolledIndex = client.LoadIndex(identityFile, credentials.ClusterID)
+	opened.enrolledIndex = apiclient.LoadIndex(identityFile, credentials.ClusterID)
 	return opened, nil
 }
 

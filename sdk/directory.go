@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -131,7 +131,7 @@ func (d *directory) updateRouters(names []string) (changed bool, err error) {
 	if len(held.Controllers) == 0 && options.controller == "" {
 		return false, nil
 	}
-	api, err := client.New(held, client.Options{Controller: options.controller, Network: options.network})
+	api, err := apiclient.New(held, apiclient.Options{Controller: options.controller, Network: options.network})
 	if err != nil {
 		return false, err
 	}

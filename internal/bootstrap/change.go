@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -19,7 +19,7 @@ import (
 
 // AddController commits a new member and writes its files to
 // outputDirectory/NAME. Once started there, it catches up and becomes a voter.
-func AddController(ctx context.Context, admin *client.Client, rootKeyFile string, member Member, outputDirectory string) (ControllerFiles, error) {
+func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile string, member Member, outputDirectory string) (ControllerFiles, error) {
 	root, settings, err := loadTrustedRoot(ctx, admin, rootKeyFile)
 	if err != nil {
 		return ControllerFiles{}, err
@@ -61,7 +61,7 @@ func AddController(ctx context.Context, admin *client.Client, rootKeyFile string
 }
 
 // loadTrustedRoot returns the root in rootKeyFile if the cluster trusts it.
-func loadTrustedRoot(ctx context.Context, admin *client.Client, rootKeyFile string) (*pki.Root, *apiv1.ClusterSettings, error) {
+func loadTrustedRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile string) (*pki.Root, *apiv1.ClusterSettings, error) {
 	root, err := pki.LoadRoot(rootKeyFile)
 	if err != nil {
 		return nil, nil, err

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -17,7 +17,7 @@ import (
 // RotateRoot moves every controller under a new root in one transaction, with no
 // restart. The cluster trusts both roots until RetireRoots, and asks each device
 // and router to renew. Repeating the call reuses newRootKeyFile.
-func RotateRoot(ctx context.Context, admin *client.Client, rootKeyFile, newRootKeyFile string) error {
+func RotateRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile, newRootKeyFile string) error {
 	previous, settings, err := loadTrustedRoot(ctx, admin, rootKeyFile)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func loadOrCreateSuccessor(previous *pki.Root, path string) (*pki.Root, error) {
 // RetireRoots makes the root in rootKeyFile the only trusted one. A device or
 // router that has not renewed since RotateRoot must then enroll again. The
 // admin's own certificate is renewed first.
-func RetireRoots(ctx context.Context, admin *client.Client, rootKeyFile string) (*pki.Credentials, error) {
+func RetireRoots(ctx context.Context, admin *apiclient.Client, rootKeyFile string) (*pki.Credentials, error) {
 	root, _, err := loadTrustedRoot(ctx, admin, rootKeyFile)
 	if err != nil {
 		return nil, err

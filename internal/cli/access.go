@@ -6,14 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 )
 
 func (a *application) newExplainCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "explain IDENTITY SERVICE", Short: "Show why a dial is allowed or what it lacks", Args: cobra.ExactArgs(2),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			identity, service := arguments[0], arguments[1]
 			response, err := api.Explain(ctx, identity, service)
 			if err != nil {
@@ -45,7 +45,7 @@ func (a *application) newExplainCommand() *cobra.Command {
 func (a *application) newBlockCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "block IDENTITY", Short: "Deny an identity and close its circuits, with or without quorum", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			response, err := api.Block(ctx, arguments[0])
 			if err != nil {
 				return err
@@ -72,7 +72,7 @@ func (a *application) newBlockCommand() *cobra.Command {
 func (a *application) newUnblockCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "unblock IDENTITY", Short: "Lift a block; requires quorum", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			response, err := api.Unblock(ctx, arguments[0])
 			if err != nil {
 				return err

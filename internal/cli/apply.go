@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -49,7 +49,7 @@ func (a *application) printWriteReport(report writeReport) error {
 	})
 }
 
-func (a *application) applyAndPrint(ctx context.Context, api *client.Client, request *apiv1.ApplyRequest) error {
+func (a *application) applyAndPrint(ctx context.Context, api *apiclient.Client, request *apiv1.ApplyRequest) error {
 	response, err := api.Apply(ctx, request)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func (a *application) newApplyCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use: "apply -f FILE", Short: "Create or replace objects in one atomic transaction", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) (err error) {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) (err error) {
 			if request.Transaction, err = a.readManifests(paths); err != nil {
 				return err
 			}
@@ -93,7 +93,7 @@ func (a *application) newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "delete KIND NAME", Short: "Delete an object and every reference to it", Args: cobra.ExactArgs(2),
 		ValidArgsFunction: completeKind,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			kind, err := findKind(arguments[0])
 			if err != nil {
 				return err
@@ -121,7 +121,7 @@ func (a *application) newResolveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "resolve REQUEST_ID", Short: "Learn the outcome of a write that ended with OUTCOME_UNKNOWN", Args: cobra.ExactArgs(1),
 		Long: "Learn the outcome of a write. If it has not applied, commit an abort so that it never does. Requires quorum.",
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			response, err := api.ResolveRequest(ctx, arguments[0])
 			if err != nil {
 				return err

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -33,7 +33,7 @@ func (a *application) newAuditCommand() *cobra.Command {
 			}
 			return nil
 		},
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			err := api.WatchAudit(ctx, func(event *apiv1.AuditEvent) error {
 				// No filter hides the count of lost events.
 				if len(types) > 0 && !slices.Contains(types, event.Type) && event.Type != audit.TypeDropped {

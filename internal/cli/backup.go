@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 )
@@ -18,7 +18,7 @@ func (a *application) newBackupCommand() *cobra.Command {
 	var path string
 	command := &cobra.Command{
 		Use: "backup --out FILE", Short: "Save and verify the committed configuration, with or without quorum", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			info, err := saveBackup(ctx, api, path)
 			if err != nil {
 				return err
@@ -37,7 +37,7 @@ func (a *application) newBackupCommand() *cobra.Command {
 }
 
 // saveBackup replaces the file at path only with a backup that it has read back and verified.
-func saveBackup(ctx context.Context, api *client.Client, path string) (info consensus.BackupInfo, err error) {
+func saveBackup(ctx context.Context, api *apiclient.Client, path string) (info consensus.BackupInfo, err error) {
 	file, err := atomicfile.Create(path, atomicfile.Private)
 	if err != nil {
 		return info, asUsageError(err)

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -96,7 +96,7 @@ func (a *application) newAddCommand() *cobra.Command {
 	addRequiredString(command, &rootKeyFile, "root-key", "the root CA key `FILE` from cluster init")
 	addRequiredString(command, &outputDirectory, "out", "`DIR` in which to create the directory NAME")
 	metricsAddress := addMetricsFlag(command)
-	command.RunE = a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+	command.RunE = a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 		member, err := parseMember(memberText, *metricsAddress)
 		if err != nil {
 			return err
@@ -115,7 +115,7 @@ func (a *application) newAddCommand() *cobra.Command {
 func (a *application) newRemoveCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "remove NAME", Short: "Remove a controller and distrust its keys", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			transaction := &apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_CONTROLLER, Name: arguments[0]}}}
 			response, err := api.Apply(ctx, &apiv1.ApplyRequest{Transaction: transaction})
 			if err != nil {
@@ -133,7 +133,7 @@ func (a *application) newRemoveCommand() *cobra.Command {
 func (a *application) newTransferLeaderCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "transfer-leader NAME", Short: "Make a controller the leader", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			response, err := api.TransferLeader(ctx, arguments[0])
 			if err != nil {
 				return err

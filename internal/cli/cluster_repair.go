@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 )
 
 func (a *application) newTrustDiskCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func (a *application) newTrustDiskCommand() *cobra.Command {
 		Long: "Let a restarted controller vote although no witness vouches for its disk. Run it on that controller's host.\n" +
 			"It attests that the data directory was not restored from a copy. If it was, acknowledged writes can be lost.",
 		RunE: func(command *cobra.Command, _ []string) error {
-			response, err := client.TrustDisk(command.Context(), dataDirectory)
+			response, err := apiclient.TrustDisk(command.Context(), dataDirectory)
 			if err != nil {
 				return err
 			}
@@ -37,7 +37,7 @@ func (a *application) newStepTimeCommand() *cobra.Command {
 		Use: "step-time [--dry-run]", Short: "Step cluster time forward to the controllers' wall clocks", Args: cobra.NoArgs,
 		Long: "Step cluster time forward to the median of the controllers' wall clocks. Every controller must be reachable, and a majority\n" +
 			"of their clocks and this machine's must agree. Sessions and enrollment tokens expire earlier by the size of the step.",
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			response, err := api.StepTime(ctx, dryRun)
 			if err != nil {
 				return err

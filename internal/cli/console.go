@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console/proxy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -18,7 +18,7 @@ func (a *application) newConsoleCommand() *cobra.Command {
 	var listenAddress string
 	command := &cobra.Command{
 		Use: "console", Short: "Serve the web console to a browser on this machine", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			return ignoreInterrupt(ctx, a.serveConsole(ctx, api, listenAddress))
 		}),
 	}
@@ -26,7 +26,7 @@ func (a *application) newConsoleCommand() *cobra.Command {
 	return command
 }
 
-func (a *application) serveConsole(ctx context.Context, api *client.Client, listenAddress string) error {
+func (a *application) serveConsole(ctx context.Context, api *apiclient.Client, listenAddress string) error {
 	listener, err := proxy.Listen(listenAddress)
 	if err != nil {
 		return err

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -32,7 +32,7 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 		Example: "  holdfast enrollment create --for scanner-0001\n" +
 			"  holdfast enrollment create --key site-12 --attribute scanner --attribute site-12 --ttl 72h\n" +
 			"  holdfast enrollment create --oidc-provider staff",
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			if ttl < time.Millisecond {
 				return newUsageError("--ttl=%s, expected at least 1ms", ttl)
 			}
@@ -76,7 +76,7 @@ func (a *application) newEnrollmentCreateCommand() *cobra.Command {
 
 func (a *application) newEnrollCommand() *cobra.Command {
 	var (
-		enrollment client.Enrollment
+		enrollment apiclient.Enrollment
 		overwrite  bool
 	)
 	command := &cobra.Command{
@@ -127,17 +127,17 @@ func (a *application) readToken(token string) (string, error) {
 }
 
 // wouldLoseKey reports whether enrollment would replace a file that it did not write itself.
-func wouldLoseKey(enrollment client.Enrollment) bool {
+func wouldLoseKey(enrollment apiclient.Enrollment) bool {
 	_, err := os.Stat(enrollment.IdentityFile)
 	return err == nil && !enrollment.IsInterrupted()
 }
 
-func (a *application) enroll(ctx context.Context, enrollment client.Enrollment) (*pki.Credentials, error) {
+func (a *application) enroll(ctx context.Context, enrollment apiclient.Enrollment) (*pki.Credentials, error) {
 	// A path that can never be written is refused before the token is spent.
 	probe, err := atomicfile.Create(enrollment.IdentityFile, atomicfile.Private)
 	if err != nil {
 		return nil, asUsageError(err)
 	}
 	probe.Discard()
-	return client.Enroll(ctx, enrollment, client.Options{Controller: a.controller})
+	return apiclient.Enroll(ctx, enrollment, apiclient.Options{Controller: a.controller})
 }

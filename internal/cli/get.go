@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -61,7 +61,7 @@ func (a *application) newGetCommand() *cobra.Command {
 		Use: "get KIND [NAME]", Short: "List objects or runtime state", Args: cobra.RangeArgs(1, 2),
 		Long:              "List objects or runtime state. KIND, singular or plural, is one of:\n  " + strings.Join(listKindNames(), ", "),
 		ValidArgsFunction: completeKind,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			kind, err := findKind(arguments[0])
 			if err != nil {
 				return err

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -32,7 +32,7 @@ func (a *application) newImportCommand() *cobra.Command {
 		Use: "import -f FILE.csv", Short: "Create or update identities from a CSV file", Args: cobra.NoArgs,
 		Long: "Create or update identities from the columns name and attributes. The whole file is validated\n" +
 			"before the first transaction. Run the command again to finish an interrupted import.",
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			content, err := a.readInput(path)
 			if err != nil {
 				return err
@@ -50,7 +50,7 @@ func (a *application) newImportCommand() *cobra.Command {
 	return command
 }
 
-func (a *application) importIdentities(ctx context.Context, api *client.Client, identities []*apiv1.Object) error {
+func (a *application) importIdentities(ctx context.Context, api *apiclient.Client, identities []*apiv1.Object) error {
 	stderrFile, isFile := a.stderr.(*os.File)
 	bar := progressbar.NewOptions(len(identities),
 		progressbar.OptionSetWriter(a.stderr), progressbar.OptionSetDescription("Importing"),
@@ -77,8 +77,8 @@ func (a *application) importIdentities(ctx context.Context, api *client.Client, 
 }
 
 // applyWithRetries repeats transient failures under one request ID until deadline.
-func applyWithRetries(ctx context.Context, api *client.Client, transaction *apiv1.Transaction, deadline time.Time) (*apiv1.ApplyResponse, error) {
-	request := &apiv1.ApplyRequest{RequestId: client.NewRequestID(), Transaction: transaction}
+func applyWithRetries(ctx context.Context, api *apiclient.Client, transaction *apiv1.Transaction, deadline time.Time) (*apiv1.ApplyResponse, error) {
+	request := &apiv1.ApplyRequest{RequestId: apiclient.NewRequestID(), Transaction: transaction}
 	for {
 		response, err := api.Apply(ctx, request)
 		transient := errors.Is(err, apierror.NoQuorum) || errors.Is(err, apierror.OutcomeUnknown) || errors.Is(err, apierror.Overloaded)

@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-type listFunc func(context.Context, *client.Client, *apiv1.ListRuntimeRequest) (listing, error)
+type listFunc func(context.Context, *apiclient.Client, *apiv1.ListRuntimeRequest) (listing, error)
 
 // kind is a KIND argument of get and delete.
 type kind struct {
@@ -90,7 +90,7 @@ func completeKind(_ *cobra.Command, arguments []string, _ string) ([]string, cob
 }
 
 func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kind, header string, getItem func(*apiv1.Object) Item, formatRow func(Item) []any) kind {
-	return kind{singular, plural, stored, header, func(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+	return kind{singular, plural, stored, header, func(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
 		response, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{stored}, Name: request.Name, Linearizable: request.Linearizable, Limit: request.Limit})
 		items := make([]Item, len(response.GetObjects()))
 		for index, object := range response.GetObjects() {
@@ -100,7 +100,7 @@ func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kin
 	}}
 }
 
-func listRouters(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+func listRouters(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
 	response, err := api.ListRouters(ctx, request)
 	result := newListing(response.GetIndex(), response.GetRouters(), func(status *apiv1.RouterStatus) []any {
 		router := status.Router
@@ -115,21 +115,21 @@ func listRouters(ctx context.Context, api *client.Client, request *apiv1.ListRun
 	return result.withTruncated(response.GetTruncated()), err
 }
 
-func listTerminators(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+func listTerminators(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
 	response, err := api.ListTerminators(ctx, request)
 	return newListing(response.GetIndex(), response.GetTerminators(), func(status *apiv1.TerminatorStatus) []any {
 		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target), status.Online, status.Provisional, status.Disabled}
 	}).withTruncated(response.GetTruncated()), err
 }
 
-func listLinks(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+func listLinks(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
 	response, err := api.ListLinks(ctx, request)
 	return newListing(response.GetIndex(), response.GetLinks(), func(link *apiv1.LinkStatus) []any {
 		return []any{link.Name, link.Up, time.Duration(link.RoundTripUs) * time.Microsecond}
 	}).withTruncated(response.GetTruncated()), err
 }
 
-func listCircuits(ctx context.Context, api *client.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+func listCircuits(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
 	response, err := api.ListCircuits(ctx, request)
 	return newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
 		return []any{circuit.Id, circuit.Service, circuit.Identity, circuit.Owner, circuit.Epoch, formatPath(circuit.Path)}

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 )
 
 // addLocalSocketFlag lets a command that only reads use a controller's local socket, and returns command.
@@ -18,7 +18,7 @@ func (a *application) runLocally(command *cobra.Command, arguments []string, run
 	if a.controller != "" {
 		return newUsageError("--data-dir and --controller exclude each other")
 	}
-	api, err := client.OpenLocal(a.localDataDirectory)
+	api, err := apiclient.OpenLocal(a.localDataDirectory)
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -19,7 +19,7 @@ func (a *application) newDiffCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use: "diff -f FILE", Short: "Show what apply would change", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			transaction, err := a.readManifests(paths)
 			if err != nil {
 				return err
@@ -71,7 +71,7 @@ func (a *application) newExportCommand() *cobra.Command {
 	request := &apiv1.ListRequest{Kinds: manifest.ExportedKinds}
 	command := &cobra.Command{
 		Use: "export", Short: "Print the configuration as a file that apply accepts", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			response, err := api.List(ctx, request)
 			if err != nil {
 				return err

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/oidc/login"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -69,7 +69,7 @@ func (a *application) runDeviceFlow(ctx context.Context, provider *apiv1.OidcCli
 
 // logInWithDeviceFlow saves the provider's tokens only once a controller has accepted
 // them, so that a login as the wrong person replaces nothing.
-func (a *application) logInWithDeviceFlow(ctx context.Context, api *client.Client) (*apiv1.LoginResponse, error) {
+func (a *application) logInWithDeviceFlow(ctx context.Context, api *apiclient.Client) (*apiv1.LoginResponse, error) {
 	provider, err := api.GetOIDCClient(ctx)
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (a *application) logInWithDeviceFlow(ctx context.Context, api *client.Clien
 
 // obtainIDToken sets the ID token of enrollment. The caller saves the tokens of a
 // device flow, or removes any earlier ones, by calling finish after the enrollment.
-func (a *application) obtainIDToken(ctx context.Context, enrollment *client.Enrollment) (finish func() error, err error) {
+func (a *application) obtainIDToken(ctx context.Context, enrollment *apiclient.Enrollment) (finish func() error, err error) {
 	if !a.useDeviceFlow {
 		enrollment.IDToken, err = a.readIDToken(a.idTokenFile)
 		return func() error { return login.RemoveTokens(enrollment.IdentityFile) }, err
@@ -115,7 +115,7 @@ func (a *application) obtainIDToken(ctx context.Context, enrollment *client.Enro
 func (a *application) newOIDCCommand() *cobra.Command {
 	return newParentCommand("oidc", "Maintain OIDC providers", &cobra.Command{
 		Use: "sync NAME", Short: "Fetch a provider's signing keys from this machine, and commit them if they changed", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			if arguments[0] == "" {
 				return newUsageError("NAME is empty")
 			}
@@ -147,7 +147,7 @@ type keySyncReport struct {
 }
 
 // syncProviderKeys changes only the keys, so it cannot undo a concurrent edit of the provider.
-func syncProviderKeys(ctx context.Context, api *client.Client, name string) (keySyncReport, error) {
+func syncProviderKeys(ctx context.Context, api *apiclient.Client, name string) (keySyncReport, error) {
 	listed, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_OIDC_PROVIDER}, Name: name, Linearizable: true})
 	if err != nil {
 		return keySyncReport{}, err

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -35,7 +35,7 @@ func (a *application) newPingCommand() *cobra.Command {
 		if *count < 1 || *count > maxPingCount {
 			return newUsageError("--count=%d, expected 1 to %d", *count, maxPingCount)
 		}
-		api, err := client.Open(a.identityFile, client.Options{Controller: a.controller})
+		api, err := apiclient.Open(a.identityFile, apiclient.Options{Controller: a.controller})
 		if err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (a *application) newPingCommand() *cobra.Command {
 	return command
 }
 
-func pingService(ctx context.Context, overlay *sdk.Client, api *client.Client, service string) (pingReply, error) {
+func pingService(ctx context.Context, overlay *sdk.Client, api *apiclient.Client, service string) (pingReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	startTime := time.Now()

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -24,7 +24,7 @@ func (a *application) newRecoverCommand() *cobra.Command {
 			if !confirmed && !request.DryRun {
 				return newUsageError("forced recovery can lose writes: preview it with --dry-run, then pass --confirm to attest that every other controller is off")
 			}
-			response, err := client.Recover(command.Context(), dataDirectory, &request)
+			response, err := apiclient.Recover(command.Context(), dataDirectory, &request)
 			if err != nil {
 				return err
 			}

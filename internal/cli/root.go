@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 )
 
 const identityVariable = "HOLDFAST_IDENTITY"
@@ -168,7 +168,7 @@ func (a *application) requireIdentity() error {
 	return nil
 }
 
-type clientRunFunc func(ctx context.Context, api *client.Client, arguments []string) error
+type clientRunFunc func(ctx context.Context, api *apiclient.Client, arguments []string) error
 
 // withClient adapts run to cobra's RunE.
 func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []string) error {
@@ -184,7 +184,7 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 			return err
 		}
 		defer closeSource()
-		api, err := client.Open(a.identityFile, client.Options{Controller: a.controller, ReadIDToken: a.ignoreIDTokenErrors(command.Context(), source)})
+		api, err := apiclient.Open(a.identityFile, apiclient.Options{Controller: a.controller, ReadIDToken: a.ignoreIDTokenErrors(command.Context(), source)})
 		if err != nil {
 			return err
 		}

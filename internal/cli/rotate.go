@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -15,7 +15,7 @@ func (a *application) newRotateSigningKeyCommand() *cobra.Command {
 	var request apiv1.RotateSigningKeyRequest
 	command := &cobra.Command{
 		Use: "rotate-signing-key NAME", Short: "Replace the key with which a controller signs session tokens", Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			request.Controller = arguments[0]
 			response, err := api.RotateSigningKey(ctx, &request)
 			if err != nil {
@@ -32,7 +32,7 @@ func (a *application) newRotateCACommand() *cobra.Command {
 	var rootKeyFile, newRootKeyFile string
 	command := &cobra.Command{
 		Use: "rotate-ca --root-key FILE --new-root-key FILE", Short: "Start issuing under a new root CA, and keep trusting the old one", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			if err := bootstrap.RotateRoot(ctx, api, rootKeyFile, newRootKeyFile); err != nil {
 				return err
 			}
@@ -52,7 +52,7 @@ func (a *application) newRetireCACommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use: "retire-ca --root-key FILE --confirm", Short: "Trust only the newest root CA", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			if !confirmed {
 				return newUsageError("a device or router that has not renewed since rotate-ca will have to enroll again: pass --confirm to continue")
 			}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router"
@@ -81,7 +81,7 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			enrollment := client.Enrollment{Token: token, IdentityFile: credentialsFile}
+			enrollment := apiclient.Enrollment{Token: token, IdentityFile: credentialsFile}
 			if wouldLoseKey(enrollment) {
 				return newUsageError("%s already exists and will not be overwritten", credentialsFile)
 			}
@@ -116,7 +116,7 @@ func (a *application) newRouterInitCommand() *cobra.Command {
 func (a *application) newDrainingCommand(name, summary string, draining bool) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " NAME", Short: summary, Args: cobra.ExactArgs(1),
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, arguments []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			update := &apiv1.Update{Body: &apiv1.Update_SetDraining{SetDraining: &apiv1.SetFlag{Name: arguments[0], Value: draining}}}
 			return a.applyAndPrint(ctx, api, &apiv1.ApplyRequest{Transaction: &apiv1.Transaction{Updates: []*apiv1.Update{update}}})
 		}),

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -18,7 +18,7 @@ const refreshTimeout = time.Second
 func (a *application) newLoginCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "login", Short: "Print a session token", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			response, err := a.logIn(ctx, api)
 			if err != nil {
 				return err
@@ -36,7 +36,7 @@ func (a *application) newLoginCommand() *cobra.Command {
 	return command
 }
 
-func (a *application) logIn(ctx context.Context, api *client.Client) (*apiv1.LoginResponse, error) {
+func (a *application) logIn(ctx context.Context, api *apiclient.Client) (*apiv1.LoginResponse, error) {
 	if a.useDeviceFlow {
 		return a.logInWithDeviceFlow(ctx, api)
 	}
@@ -49,7 +49,7 @@ func isRenewalDue(credentials *pki.Credentials) bool {
 	return err == nil && time.Until(notAfter) < pki.RenewalWindow
 }
 
-func (a *application) renewCertificate(ctx context.Context, api *client.Client) {
+func (a *application) renewCertificate(ctx context.Context, api *apiclient.Client) {
 	if _, err := api.RenewCertificate(ctx); err != nil {
 		a.newLogger().Warn("certificate renewal failed", "error", err)
 	}
@@ -57,7 +57,7 @@ func (a *application) renewCertificate(ctx context.Context, api *client.Client) 
 
 // refreshControllers saves the current members to the identity file, so that it
 // still reaches the cluster after the original members have been replaced.
-func (a *application) refreshControllers(ctx context.Context, api *client.Client) {
+func (a *application) refreshControllers(ctx context.Context, api *apiclient.Client) {
 	if api.Credentials() == nil {
 		return
 	}
@@ -72,7 +72,7 @@ func (a *application) newServicesCommand() *cobra.Command {
 	var request apiv1.ListServicesRequest
 	command := &cobra.Command{
 		Use: "services", Short: "List the services that this identity may dial", Args: cobra.NoArgs,
-		RunE: a.withClient(func(ctx context.Context, api *client.Client, _ []string) error {
+		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			response, err := api.ListServices(ctx, &request)
 			if err != nil {
 				return err

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -35,7 +35,7 @@ func (c *testCluster) waitUntilBlocksSettle() {
 }
 
 // blockAt returns once the controllers of caller have saved a pending block of name.
-func (c *testCluster) blockAt(caller *client.Client, name string) {
+func (c *testCluster) blockAt(caller *apiclient.Client, name string) {
 	c.t.Helper()
 	waitUntil(c.t, "the block is saved", func() bool {
 		response, err := caller.Block(c.t.Context(), name)

@@ -13,9 +13,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
@@ -35,7 +35,7 @@ type testCluster struct {
 	plan        *bootstrap.Cluster
 	files       bootstrap.Files
 	controllers []*controller.Controller
-	admin       *client.Client
+	admin       *apiclient.Client
 	logger      *slog.Logger
 }
 
@@ -91,7 +91,7 @@ func newCluster(t *testing.T, size int, plan bootstrap.Plan) *testCluster {
 	}
 	c.plan = must(bootstrap.NewCluster(plan))
 	c.files = must(c.plan.Save(t.TempDir()))
-	c.admin = must(client.Open(c.files.AdminIdentity, client.Options{}))
+	c.admin = must(apiclient.Open(c.files.AdminIdentity, apiclient.Options{}))
 	t.Cleanup(func() { _ = c.admin.Close() })
 	return c
 }
@@ -162,12 +162,12 @@ func (c *testCluster) waitForReplication() {
 }
 
 // connect returns a client of all controllers, or only of the one at index.
-func (c *testCluster) connect(credentials *pki.Credentials, index ...int) *client.Client {
-	var options client.Options
+func (c *testCluster) connect(credentials *pki.Credentials, index ...int) *apiclient.Client {
+	var options apiclient.Options
 	if len(index) > 0 {
 		options.Controller = c.describeMember(index[0]).Address
 	}
-	connected := must(client.New(credentials, options))
+	connected := must(apiclient.New(credentials, options))
 	connected.ObserveIndex(c.admin.Index())
 	c.t.Cleanup(func() { _ = connected.Close() })
 	return connected
@@ -175,7 +175,7 @@ func (c *testCluster) connect(credentials *pki.Credentials, index ...int) *clien
 
 func (c *testCluster) applyTransaction(transaction *apiv1.Transaction) *apiv1.ApplyResponse {
 	c.t.Helper()
-	request := &apiv1.ApplyRequest{RequestId: client.NewRequestID(), Transaction: transaction}
+	request := &apiv1.ApplyRequest{RequestId: apiclient.NewRequestID(), Transaction: transaction}
 	return retryTransient(c.t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.admin.Apply(ctx, request) })
 }
 
@@ -196,13 +196,13 @@ func (c *testCluster) createToken(request *apiv1.CreateEnrollmentRequest) string
 	}).Token
 }
 
-func (c *testCluster) redeemToken(enrollment client.Enrollment) *pki.Credentials {
+func (c *testCluster) redeemToken(enrollment apiclient.Enrollment) *pki.Credentials {
 	c.t.Helper()
 	enrollment.Key, enrollment.IdentityFile = pki.GenerateKey(), filepath.Join(c.t.TempDir(), "identity.pem")
 	credentials := retryTransient(c.t, func(ctx context.Context) (*pki.Credentials, error) {
-		return client.Enroll(ctx, enrollment, client.Options{})
+		return apiclient.Enroll(ctx, enrollment, apiclient.Options{})
 	})
-	enrolled := must(client.Open(enrollment.IdentityFile, client.Options{}))
+	enrolled := must(apiclient.Open(enrollment.IdentityFile, apiclient.Options{}))
 	defer enrolled.Close()
 	c.admin.ObserveIndex(enrolled.Index())
 	return credentials
@@ -213,7 +213,7 @@ func (c *testCluster) enroll(body store.Body) *pki.Credentials {
 	c.t.Helper()
 	c.putObjects(body)
 	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: body.GetName()}})
-	return c.redeemToken(client.Enrollment{Token: token})
+	return c.redeemToken(apiclient.Enrollment{Token: token})
 }
 
 // startNetwork starts router "edge" and lets every identity dial and bind service "echo" through it.
@@ -235,7 +235,7 @@ func (c *testCluster) startNetwork() {
 	})
 }
 
-func hasObject(t *testing.T, reader *client.Client, kind apiv1.Kind, name string) bool {
+func hasObject(t *testing.T, reader *apiclient.Client, kind apiv1.Kind, name string) bool {
 	t.Helper()
 	return retryTransient(t, func(ctx context.Context) (bool, error) {
 		_, err := reader.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{kind}, Name: name, Linearizable: true})

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -157,7 +157,7 @@ func TestHandlersFollowTheLease(t *testing.T) {
 	requireCode(t, "audit", c.admin.WatchAudit(ctx, nil), apierror.LeaseExpired)
 	must(c.admin.Block(ctx, "scanner"))
 
-	local := must(client.OpenLocal(c.loadConfig(2).DataDirectory))
+	local := must(apiclient.OpenLocal(c.loadConfig(2).DataDirectory))
 	defer local.Close()
 	var backup bytes.Buffer
 	requireCode(t, "local backup", local.Backup(ctx, &backup), 0)
@@ -177,15 +177,15 @@ func TestEnrollment(t *testing.T) {
 	c.putObjects(&apiv1.Identity{Name: "scanner"})
 	target := &apiv1.CreateEnrollmentRequest_Name{Name: "scanner"}
 	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: target})
-	credentials := c.redeemToken(client.Enrollment{Token: token})
-	must(client.Enroll(ctx, client.Enrollment{Token: token, Key: credentials.Key}, client.Options{}))
+	credentials := c.redeemToken(apiclient.Enrollment{Token: token})
+	must(apiclient.Enroll(ctx, apiclient.Enrollment{Token: token, Key: credentials.Key}, apiclient.Options{}))
 	expired := c.createToken(&apiv1.CreateEnrollmentRequest{Target: target, TtlMs: 1})
 	time.Sleep(5 * time.Millisecond)
 
 	index := c.controllers[0].Status().Index
-	requireCode(t, "second key", discard(client.Enroll(ctx, client.Enrollment{Token: token}, client.Options{})), apierror.Unauthenticated)
-	requireCode(t, "expired token", discard(client.Enroll(ctx, client.Enrollment{Token: expired}, client.Options{})), apierror.Unauthenticated)
-	requireCode(t, "truncated token", discard(client.Enroll(ctx, client.Enrollment{Token: token[:40]}, client.Options{})), apierror.InvalidArgument)
+	requireCode(t, "second key", discard(apiclient.Enroll(ctx, apiclient.Enrollment{Token: token}, apiclient.Options{})), apierror.Unauthenticated)
+	requireCode(t, "expired token", discard(apiclient.Enroll(ctx, apiclient.Enrollment{Token: expired}, apiclient.Options{})), apierror.Unauthenticated)
+	requireCode(t, "truncated token", discard(apiclient.Enroll(ctx, apiclient.Enrollment{Token: token[:40]}, apiclient.Options{})), apierror.InvalidArgument)
 	if after := c.controllers[0].Status().Index; after != index {
 		t.Errorf("refused enrollments moved the index from %d to %d", index, after)
 	}
@@ -193,11 +193,11 @@ func TestEnrollment(t *testing.T) {
 	key := &apiv1.EnrollmentKey{Name: "fleet", Attributes: []string{"scanner"}, MaxUses: 2}
 	reusable := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Key{Key: key}})
 	for _, name := range []string{"first", "second"} {
-		must(c.connect(c.redeemToken(client.Enrollment{Token: reusable, Name: name})).Login(ctx, ""))
+		must(c.connect(c.redeemToken(apiclient.Enrollment{Token: reusable, Name: name})).Login(ctx, ""))
 		listed := must(c.admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: name}))
 		if attributes := listed.Objects[0].GetIdentity().Attributes; !slices.Equal(attributes, key.Attributes) {
 			t.Errorf("attributes of %s = %q, expected %q", name, attributes, key.Attributes)
 		}
 	}
-	requireCode(t, "third use", discard(client.Enroll(ctx, client.Enrollment{Token: reusable, Name: "third"}, client.Options{})), apierror.Unauthenticated)
+	requireCode(t, "third use", discard(apiclient.Enroll(ctx, apiclient.Enrollment{Token: reusable, Name: "third"}, apiclient.Options{})), apierror.Unauthenticated)
 }

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -73,7 +73,7 @@ func TestExpectedIndexFromBeforeARecoveryConflicts(t *testing.T) {
 	earlierIndex := must(c.submitTransaction("earlier", earlier))
 	c.loseQuorum(0, 1)
 	waitUntil(t, "the recovery succeeds", func() bool {
-		_, err := client.Recover(t.Context(), c.files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})
+		_, err := apiclient.Recover(t.Context(), c.files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}})
 		return err == nil
 	})
 	conditional := store.Put(&apiv1.Service{Name: "conditional"})

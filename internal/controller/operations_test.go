@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -47,7 +47,7 @@ func (c *testCluster) startEchoHost(credentials *pki.Credentials) {
 	}
 }
 
-func findTerminator(t *testing.T, reader *client.Client) *apiv1.TerminatorStatus {
+func findTerminator(t *testing.T, reader *apiclient.Client) *apiv1.TerminatorStatus {
 	if listed := must(reader.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{})); len(listed.Terminators) == 1 {
 		return listed.Terminators[0]
 	}
@@ -251,19 +251,19 @@ func TestRecoverThroughLocalSocket(t *testing.T) {
 	c, ctx := startCluster(t, 3), t.Context()
 	c.putObjects(&apiv1.Service{Name: "before"})
 	dataDirectory, request := c.files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}}
-	if _, err := client.Recover(ctx, dataDirectory, request); err == nil {
+	if _, err := apiclient.Recover(ctx, dataDirectory, request); err == nil {
 		t.Fatal("recovery succeeded while a leader was reachable")
 	}
 	c.loseQuorum(0, 1)
 	var planned *apiv1.RecoverResponse
 	waitUntil(t, "a dry run is accepted", func() bool {
-		planned, _ = client.Recover(ctx, dataDirectory, &apiv1.RecoverRequest{Survivors: request.Survivors, DryRun: true})
+		planned, _ = apiclient.Recover(ctx, dataDirectory, &apiv1.RecoverRequest{Survivors: request.Survivors, DryRun: true})
 		return planned != nil
 	})
 	if epoch := c.controllers[2].Status().ClusterEpoch; epoch != 0 || !slices.Equal(planned.Removed, []string{"c1", "c2"}) {
 		t.Fatalf("after a dry run: epoch = %d, plan = %v", epoch, planned)
 	}
-	must(client.Recover(ctx, dataDirectory, request))
+	must(apiclient.Recover(ctx, dataDirectory, request))
 	if written := c.putObjects(&apiv1.Service{Name: "after"}); written.Index < 1<<40 || !hasObject(t, c.admin, apiv1.Kind_KIND_SERVICE, "before") {
 		t.Errorf("index = %d, expected epoch 1 and the earlier write", written.Index)
 	}

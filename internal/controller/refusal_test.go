@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/wire"
@@ -62,7 +62,7 @@ func (c *testCluster) formatURL(path string) string {
 	return "https://" + c.describeMember(0).Address + path
 }
 
-func listAdminOperations(ctx context.Context, caller *client.Client) map[string]error {
+func listAdminOperations(ctx context.Context, caller *apiclient.Client) map[string]error {
 	runtime := &apiv1.ListRuntimeRequest{}
 	transaction := store.Put(&apiv1.Service{Name: "forbidden"})
 	return map[string]error{
@@ -99,7 +99,7 @@ func TestOnlyAdminsUseTheAdminAPI(t *testing.T) {
 
 	for _, testCase := range []struct {
 		name     string
-		caller   *client.Client
+		caller   *apiclient.Client
 		expected apierror.Code
 		canLogIn bool
 	}{

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
@@ -100,11 +100,11 @@ func (c *testCluster) commitProvider(provider *oidctest.Provider, mappings ...*a
 
 func (c *testCluster) enrollStaff(idToken, deviceName string) *pki.Credentials {
 	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_OidcProvider{OidcProvider: "corp"}})
-	return c.redeemToken(client.Enrollment{Token: token, IDToken: idToken, Name: deviceName})
+	return c.redeemToken(apiclient.Enrollment{Token: token, IDToken: idToken, Name: deviceName})
 }
 
-func (c *testCluster) connectStaff(credentials *pki.Credentials, idToken string) *client.Client {
-	connected := must(client.New(credentials, client.Options{ReadIDToken: func() string { return idToken }}))
+func (c *testCluster) connectStaff(credentials *pki.Credentials, idToken string) *apiclient.Client {
+	connected := must(apiclient.New(credentials, apiclient.Options{ReadIDToken: func() string { return idToken }}))
 	connected.ObserveIndex(c.admin.Index())
 	c.t.Cleanup(func() { _ = connected.Close() })
 	return connected
@@ -126,7 +126,7 @@ func TestStaffHaveTheRoleOfTheirIDToken(t *testing.T) {
 	token := retryTransient(t, func(ctx context.Context) (*apiv1.CreateEnrollmentResponse, error) {
 		return helpdesk.CreateEnrollment(ctx, &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "scanner"}})
 	})
-	c.redeemToken(client.Enrollment{Token: token.Token})
+	c.redeemToken(apiclient.Enrollment{Token: token.Token})
 	requireCode(t, "helpdesk writes configuration", discard(helpdesk.Apply(ctx, &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "x"})})), apierror.PermissionDenied)
 	waitUntil(t, "the role that bob gained after enrolling is recorded", func() bool {
 		listed, err := viewer.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "bob", Linearizable: true})

@@ -9,8 +9,8 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -29,9 +29,9 @@ func TestStaffNeedAnIDTokenForEveryOperation(t *testing.T) {
 	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_OidcProvider{OidcProvider: "corp"}})
 	valid, forged := signIDToken(providerKey, "1"), signIDToken(pki.GenerateKey(), "1")
 
-	_, err := client.Enroll(ctx, client.Enrollment{Token: token, IDToken: forged}, client.Options{})
+	_, err := apiclient.Enroll(ctx, apiclient.Enrollment{Token: token, IDToken: forged}, apiclient.Options{})
 	requireCode(t, "enrollment with a forged ID token", err, apierror.Unauthenticated)
-	staff := c.connect(c.redeemToken(client.Enrollment{Token: token, IDToken: valid}))
+	staff := c.connect(c.redeemToken(apiclient.Enrollment{Token: token, IDToken: valid}))
 	c.putObjects(&apiv1.Identity{Name: name, Admin: new(true)})
 	c.loseQuorum(0, 1)
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -26,7 +26,7 @@ func waitUntilReady(ctx context.Context, layout *Layout, firstExit context.Conte
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for _, controller := range layout.Controllers {
-		api, err := client.New(credentials, client.Options{Controller: controller.API})
+		api, err := apiclient.New(credentials, apiclient.Options{Controller: controller.API})
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func waitUntilReady(ctx context.Context, layout *Layout, firstExit context.Conte
 	return nil
 }
 
-func checkReady(ctx context.Context, api *client.Client, layout *Layout) error {
+func checkReady(ctx context.Context, api *apiclient.Client, layout *Layout) error {
 	routers, err := api.ListRouters(ctx, &apiv1.ListRuntimeRequest{Linearizable: true})
 	if err != nil {
 		return err

@@ -14,9 +14,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -149,9 +149,9 @@ func (f *fixture) issueCredentials(role pki.Role, name string) *pki.Credentials 
 }
 
 func (f *fixture) applyTransaction(transaction *apiv1.Transaction) {
-	admin := must(client.New(f.plan.Admin, client.Options{}))
+	admin := must(apiclient.New(f.plan.Admin, apiclient.Options{}))
 	defer admin.Close()
-	request := &apiv1.ApplyRequest{RequestId: client.NewRequestID(), Transaction: transaction}
+	request := &apiv1.ApplyRequest{RequestId: apiclient.NewRequestID(), Transaction: transaction}
 	f.waitUntil("the transaction is applied", func() bool {
 		_, err := admin.Apply(f.t.Context(), request)
 		if apierror.CodeOf(err) == apierror.InvalidArgument {

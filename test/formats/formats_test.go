@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
@@ -67,7 +67,7 @@ func (f fixture) loadControllerConfig() nodeconfig.Controller {
 }
 
 // startController returns the options of a client that uses this controller only.
-func (f fixture) startController(config nodeconfig.Controller) client.Options {
+func (f fixture) startController(config nodeconfig.Controller) apiclient.Options {
 	config.ListenAddress, config.MetricsAddress = "127.0.0.1:0", ""
 	started := must(controller.Start(controller.Options{Config: config, Clock: fixtureClock{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil))}))
 	f.Cleanup(started.Close)
@@ -78,17 +78,17 @@ func (f fixture) startController(config nodeconfig.Controller) client.Options {
 			f.Fatalf("lease = %+v, expected quorum", started.Lease())
 		}
 	}
-	return client.Options{Controller: started.Address()}
+	return apiclient.Options{Controller: started.Address()}
 }
 
-func (f fixture) newClient(identityFile string, options client.Options) *client.Client {
-	created := must(client.New(must(pki.LoadCredentials(f.resolvePath(identityFile))), options))
+func (f fixture) newClient(identityFile string, options apiclient.Options) *apiclient.Client {
+	created := must(apiclient.New(must(pki.LoadCredentials(f.resolvePath(identityFile))), options))
 	f.Cleanup(func() { _ = created.Close() })
 	return created
 }
 
 // checkContent checks what both the data directory and the backup hold.
-func (f fixture) checkContent(options client.Options, expectedServices ...string) {
+func (f fixture) checkContent(options apiclient.Options, expectedServices ...string) {
 	ctx, admin := f.Context(), f.newClient("admin.pem", options)
 	var services []string
 	for _, object := range must(admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_SERVICE}})).Objects {
@@ -105,8 +105,8 @@ func (f fixture) checkContent(options client.Options, expectedServices ...string
 	if view := must(scanner.ListServices(ctx, &apiv1.ListServicesRequest{})).Services; len(view) != 1 || view[0].Name != "wms" {
 		f.Errorf("scanner's services = %v, expected only wms", view)
 	}
-	enrollment := client.Enrollment{Token: strings.TrimSpace(string(f.readFile("enrollment-token"))), Name: "new"}
-	must(client.Enroll(ctx, enrollment, options))
+	enrollment := apiclient.Enrollment{Token: strings.TrimSpace(string(f.readFile("enrollment-token"))), Name: "new"}
+	must(apiclient.Enroll(ctx, enrollment, options))
 }
 
 func TestControllerOpensDataDirectory(t *testing.T) {
@@ -166,7 +166,7 @@ func TestKeyFilesLoad(t *testing.T) {
 }
 
 func TestClientStateLoads(t *testing.T) {
-	admin := must(client.Open(copyFixture(t).resolvePath("admin.pem"), client.Options{}))
+	admin := must(apiclient.Open(copyFixture(t).resolvePath("admin.pem"), apiclient.Options{}))
 	defer admin.Close()
 	if index := admin.Index(); index <= firstIndexOfEpochOne {
 		t.Errorf("index=%d, expected that of a write in epoch 1", index)

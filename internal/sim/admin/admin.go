@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
@@ -76,7 +76,7 @@ func (a *Admin) SetUp(ctx context.Context) error {
 	return a.child.Retry(ctx, "move the leader", func(ctx context.Context) error { return a.transferLeader(ctx, api) })
 }
 
-func (a *Admin) transferLeader(ctx context.Context, api *client.Client) error {
+func (a *Admin) transferLeader(ctx context.Context, api *apiclient.Client) error {
 	p := a.child.Plan
 	var candidates []string
 	for _, id := range p.Controllers {

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
@@ -43,7 +43,7 @@ type operator struct {
 	child *process.Child
 	id    uint32
 	// clients is indexed by target. The first holds the operator's highest index.
-	clients    []*client.Client
+	clients    []*apiclient.Client
 	writeCount atomic.Uint32
 }
 
@@ -51,7 +51,7 @@ func newOperator(child *process.Child, cluster *provision.Cluster, id uint32) (*
 	o := &operator{child: child, id: id}
 	network := child.Fabric.NewNetwork(child.Plan.Admin)
 	for _, address := range append([]string{""}, cluster.Admin.Controllers...) {
-		next, err := client.New(cluster.Admin, client.Options{Controller: address, Network: network})
+		next, err := apiclient.New(cluster.Admin, apiclient.Options{Controller: address, Network: network})
 		if err != nil {
 			return nil, err
 		}

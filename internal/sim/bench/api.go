@@ -15,8 +15,8 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -60,17 +60,17 @@ func newCallStream(call func(random uint64) (verify func() error, err error)) st
 // writer creates one identity in each transaction.
 type writer struct {
 	ctx   context.Context
-	admin *client.Client
+	admin *apiclient.Client
 	// senders share the writes. admin holds the highest index that any of them has seen.
-	senders    []*client.Client
+	senders    []*apiclient.Client
 	lastNumber atomic.Int64
 
 	mutex        sync.Mutex
 	acknowledged []string
 }
 
-func newWriter(ctx context.Context, admin *client.Client) *writer {
-	return &writer{ctx: ctx, admin: admin, senders: []*client.Client{admin}}
+func newWriter(ctx context.Context, admin *apiclient.Client) *writer {
+	return &writer{ctx: ctx, admin: admin, senders: []*apiclient.Client{admin}}
 }
 
 // connectToLeader replaces the senders with clients of the leader, which close when the writer's context ends.
@@ -83,9 +83,9 @@ func (w *writer) connectToLeader() error {
 	if leaderIndex < 0 {
 		return errors.New("the cluster has no leader")
 	}
-	w.senders = make([]*client.Client, leaderConnectionCount)
+	w.senders = make([]*apiclient.Client, leaderConnectionCount)
 	for index := range w.senders {
-		sender, err := client.New(w.admin.Credentials(), client.Options{Controller: status.Members[leaderIndex].Address})
+		sender, err := apiclient.New(w.admin.Credentials(), apiclient.Options{Controller: status.Members[leaderIndex].Address})
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/dev"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
@@ -39,7 +39,7 @@ type cluster struct {
 	servers     []*server
 	// address is that of the first controller.
 	address string
-	admin   *client.Client
+	admin   *apiclient.Client
 	// signingKey is that of the first controller.
 	signingKey ed25519.PrivateKey
 }
@@ -97,7 +97,7 @@ func (b *benchmark) startCluster(ctx context.Context) (_ *cluster, err error) {
 		}
 		c.configFiles, c.servers = append(c.configFiles, member.ConfigFile), append(c.servers, started)
 	}
-	if c.admin, err = client.New(c.Admin, client.Options{}); err != nil {
+	if c.admin, err = apiclient.New(c.Admin, apiclient.Options{}); err != nil {
 		return nil, err
 	}
 	err = retryUntilSuccess(ctx, func() error {
@@ -141,7 +141,7 @@ func (b *benchmark) loadConfiguration(ctx context.Context) error {
 		return err
 	}
 	applyBatch := func(objects []*apiv1.Object) error {
-		request := &apiv1.ApplyRequest{RequestId: client.NewRequestID(), Transaction: &apiv1.Transaction{Puts: objects}}
+		request := &apiv1.ApplyRequest{RequestId: apiclient.NewRequestID(), Transaction: &apiv1.Transaction{Puts: objects}}
 		return retryUntilSuccess(ctx, func() error {
 			_, err := b.cluster.admin.Apply(ctx, request)
 			return err

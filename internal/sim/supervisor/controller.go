@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
@@ -140,7 +140,7 @@ func (s *slot) recoverCluster(ctx context.Context, episode *timeline.Episode) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
-	_, err := client.Recover(ctx, s.supervisor.GetDataDirectory(s.Nodes[0]), request)
+	_, err := apiclient.Recover(ctx, s.supervisor.GetDataDirectory(s.Nodes[0]), request)
 	record := s.supervisor.describeEpisode(history.FaultRecover, episode)
 	record.End = s.supervisor.Now()
 	history.Append(s.supervisor.recorder, record)

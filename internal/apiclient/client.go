@@ -1,10 +1,10 @@
-// Package client calls the controllers' HTTPS API.
+// Package apiclient calls the controllers' HTTPS API.
 //
 // A Client probes all controllers in parallel and sends a request to one that
 // has just answered, so a silent controller costs nothing. It sends the highest
 // index that it has seen with every read. Every error is an *apierror.Error,
 // except for those of local files.
-package client
+package apiclient
 
 import (
 	"cmp"
