@@ -11,12 +11,15 @@ builds:
     env: [CGO_ENABLED=0]
     flags: [-trimpath]
     ldflags: ["-s -w"]
-    goos: [linux, darwin]
+    goos: [linux, darwin, windows, android]
     goarch: [amd64, arm64]
+    # Android on amd64 cannot be linked without a C toolchain.
+    ignore: [{goos: android, goarch: amd64}]
     mod_timestamp: "{{ .CommitTimestamp }}"
 
 archives:
   - formats: [tar.gz]
+    format_overrides: [{goos: windows, formats: [zip]}]
     files: [LICENSE, docs/*.md, deploy/systemd/*, deploy/prometheus/alerts.yaml, deploy/grafana/*]
 
 nfpms:

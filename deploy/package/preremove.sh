@@ -3,7 +3,7 @@
 set -e
 # The argument is "remove" (deb) or 0 (rpm) unless this is an upgrade.
 if [ -d /run/systemd/system ] && { [ "$1" = remove ] || [ "$1" = 0 ]; }; then
-	systemctl disable --now holdfast-controller.service holdfast-router.service
+	systemctl disable --now holdfast-controller.service holdfast-router.service holdfast-tunnel.service
 	systemctl stop 'holdfast-tunnel@*.service'
 	systemctl disable holdfast-tunnel@.service
 	systemctl stop 'holdfast-oidc-sync@*.timer'

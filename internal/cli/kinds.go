@@ -118,7 +118,7 @@ func listRouters(ctx context.Context, api *apiclient.Client, request *apiv1.List
 func listTerminators(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
 	response, err := api.ListTerminators(ctx, request)
 	return newListing(response.GetIndex(), response.GetTerminators(), func(status *apiv1.TerminatorStatus) []any {
-		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target), status.Online, status.Provisional, status.Disabled}
+		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target, "forward"), status.Online, status.Provisional, status.Disabled}
 	}).withTruncated(response.GetTruncated()), err
 }
 

@@ -522,6 +522,8 @@ type DialableService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Attributes    []string               `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports         []string               `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,20 @@ func (x *DialableService) GetName() string {
 func (x *DialableService) GetAttributes() []string {
 	if x != nil {
 		return x.Attributes
+	}
+	return nil
+}
+
+func (x *DialableService) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *DialableService) GetPorts() []string {
+	if x != nil {
+		return x.Ports
 	}
 	return nil
 }
@@ -911,12 +927,14 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\bid_token\x18\x03 \x01(\tR\aidToken\"f\n" +
 	"\x14ListServicesResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x128\n" +
-	"\bservices\x18\x02 \x03(\v2\x1c.holdfast.v1.DialableServiceR\bservices\"E\n" +
+	"\bservices\x18\x02 \x03(\v2\x1c.holdfast.v1.DialableServiceR\bservices\"y\n" +
 	"\x0fDialableService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
-	"attributes\"k\n" +
+	"attributes\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"k\n" +
 	"\x13GetDirectoryRequest\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\tR\arouters\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1d\n" +
