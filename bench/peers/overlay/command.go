@@ -128,7 +128,7 @@ func (o *options) run(command *cobra.Command) error {
 }
 
 func (o *options) writeTable(text *output.Text, results []systemResult) {
-	text.WriteHeader("SYSTEM MBIT/S CPU_S/GB CONNECT_MS ROUND_TRIP_MS FLOWS_S FAILED_FLOWS RSS_MIB RELAY_GAP_S")
+	text.WriteHeader("SYSTEM MBIT/S CPU_S/GB CONNECT_MS ROUND_TRIP_MS FLOWS_S FAILED_FLOWS RSS_MIB UDP_ROUND_TRIP_MS UDP/S UDP_FLOWS/S RELAY_GAP_S")
 	for _, result := range results {
 		// formatColumn returns the median and, in parentheses, the worst run.
 		formatColumn := func(decimalCount int, isHigherBetter bool, getValue func(*runResult) float64) string {
@@ -145,6 +145,12 @@ func (o *options) writeTable(text *output.Text, results []systemResult) {
 		if result.Runs[0].RelayGap != nil {
 			gap = formatColumn(2, false, func(r *runResult) float64 { return float64(*r.RelayGap) / 1000 })
 		}
+		var udp [3]string
+		if result.Runs[0].Datagrams != nil {
+			udp[0] = formatColumn(2, false, func(r *runResult) float64 { return float64(r.Datagrams.Echoes.P50) })
+			udp[1] = formatColumn(0, true, func(r *runResult) float64 { return r.Datagrams.OneFlow })
+			udp[2] = formatColumn(0, true, func(r *runResult) float64 { return r.Datagrams.AllFlows })
+		}
 		text.WriteRow(result.System,
 			formatColumn(0, true, func(r *runResult) float64 { return r.GoodputMbit }),
 			formatColumn(1, false, func(r *runResult) float64 { return r.CPUSecondsPerGB }),
@@ -153,7 +159,7 @@ func (o *options) writeTable(text *output.Text, results []systemResult) {
 			formatColumn(1, false, func(r *runResult) float64 { return r.FlowSeconds }),
 			formatColumn(0, false, func(r *runResult) float64 { return float64(r.FailedFlowCount) }),
 			formatColumn(0, false, func(r *runResult) float64 { return float64(r.PeakRSSMiB) }),
-			gap)
+			udp[0], udp[1], udp[2], gap)
 	}
 	text.WriteLine("Median (worst) of %d runs on %d processors, with %d flows. \"never\" is a failure, or no reply within %s.", o.runCount, o.cpuCount, o.flowCount, o.gapTimeout)
 }

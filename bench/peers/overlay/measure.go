@@ -38,6 +38,8 @@ type runResult struct {
 	FailedFlowCount int     `json:"failed_flows"`
 	// PeakRSSMiB sums the system's processes.
 	PeakRSSMiB uint64 `json:"peak_rss_mib"`
+	// Datagrams is absent for a system with no UDP.
+	Datagrams *datagramResult `json:"udp,omitempty"`
 	// RelayGap is absent for a system with no second relay, and null if no reply came.
 	RelayGap *workload.Milliseconds `json:"relay_gap_ms,omitempty"`
 }
@@ -58,7 +60,10 @@ func (o *options) measureSystem(ctx context.Context, measured system, gapTests *
 	if err := errors.Join(lab.measureLatencies(ctx, result), lab.measureThroughput(ctx, result)); err != nil {
 		return nil, err
 	}
-	if err := lab.measureFlows(ctx, result); err != nil || !measured.hasSecondRelay {
+	if err = lab.measureFlows(ctx, result); err == nil && !lab.lacksUDP {
+		result.Datagrams, err = lab.measureDatagrams(ctx)
+	}
+	if err != nil || !measured.hasSecondRelay {
 		return result, err
 	}
 	echo, err := lab.killActiveRelay(ctx)

@@ -41,7 +41,7 @@ func (o *options) listSystems() []system {
 		system{"nebula, direct", false, false, (*network).startNebula},
 		system{"tailscale, direct", false, false, (*network).startTailscale},
 		system{"wireguard-go, direct", false, false, (*network).startWireGuard},
-		system{"plain TCP, direct", false, false, func(n *network, _ context.Context) (string, error) { return n.server.IP + workloadPort, nil }},
+		system{"plain TCP and UDP, direct", false, false, func(n *network, _ context.Context) (string, error) { return n.server.IP + workloadPort, nil }},
 	)
 }
 
@@ -53,8 +53,11 @@ type network struct {
 	star                    *testbed.Star
 	client, server, control testbed.Machine
 	relays                  [2]testbed.Machine
-	// dial connects from the client to the workload server, through the system.
-	dial workload.DialFunc
+	// address is where the client reaches the workload server through the system, and dial connects to it.
+	address string
+	// lacksUDP is set for a release that carries only TCP.
+	lacksUDP bool
+	dial     workload.DialFunc
 }
 
 // startNetwork returns once the workload server, which is the testbed's first process, answers through the system.
@@ -74,11 +77,10 @@ func (o *options) startNetwork(ctx context.Context, bed *testbed.Testbed, measur
 	if err = errors.Join(err, n.startServer(n.server, "workload", workloadServer)); err != nil {
 		return nil, err
 	}
-	address, err := measured.start(n, ctx)
-	if err != nil {
+	if n.address, err = measured.start(n, ctx); err != nil {
 		return nil, err
 	}
-	n.dial = n.client.NewDialFunc(address)
+	n.dial = n.client.NewDialFunc(n.address)
 	if err := bed.WaitUntilReady(ctx, func() error { return n.dial.Connect(ctx) }); err != nil {
 		return nil, err
 	}
@@ -108,13 +110,18 @@ func (n *network) startHoldfast(ctx context.Context, executable string, usesTunn
 		}
 	}
 	service, commandLine, address := "- {kind: Service, name: workload}", "proxy --service workload --listen "+proxyAddress, proxyAddress
+	hostCommandLine := "host --service workload --target 127.0.0.1" + workloadPort
+	if n.lacksUDP = executable == n.baseline; !n.lacksUDP {
+		commandLine += " --listen udp://" + proxyAddress
+		hostCommandLine += " --target udp://127.0.0.1" + workloadPort
+	}
 	if usesTunnel {
-		service = "- {kind: Service, name: workload, addresses: [" + serviceIP + "]}"
+		service = "- {kind: Service, name: workload, addresses: [" + serviceIP + "], ports: [tcp/8000, udp/8000]}"
 		commandLine = "tunnel --dns-listen 127.0.0.1:5353"
 		address = serviceIP + workloadPort
 	}
 	serviceErr := cluster.Apply(ctx, service)
-	_, hostErr := cluster.StartDevice(ctx, n.server.Namespace, "server", "host --service workload --target 127.0.0.1"+workloadPort)
+	_, hostErr := cluster.StartDevice(ctx, n.server.Namespace, "server", hostCommandLine)
 	_, clientErr := cluster.StartDevice(ctx, n.client.Namespace, "client", commandLine)
 	return address, errors.Join(serviceErr, hostErr, clientErr)
 }

@@ -35,6 +35,11 @@ func newServeCommand() *cobra.Command {
 }
 
 func serveWorkload(ctx context.Context, _ []string) error {
+	socket, err := net.ListenPacket("udp4", workloadPort)
+	if err != nil {
+		return err
+	}
+	go serveDatagrams(socket.(*net.UDPConn))
 	listener, err := net.Listen("tcp4", workloadPort)
 	if err == nil {
 		new(workload.Server).Serve(ctx, listener)
