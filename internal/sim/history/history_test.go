@@ -106,3 +106,17 @@ func TestConnectsStaySmall(t *testing.T) {
 		t.Errorf("a connect takes %.1f bytes, limit=%d", size, byteLimit)
 	}
 }
+
+// The files are a run of v0.2.0, with 10 probes and 3 faults.
+func TestLoadOpensTheFirstVersion(t *testing.T) {
+	loaded, err := Load("testdata/v1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if run := loaded.Run(); run.Scenario != "small-fire" || len(run.Controllers) != 3 || run.FileCount != loaded.FileCount || len(run.LatencyGoals) != 0 {
+		t.Errorf("run = %+v, with %d files", run, loaded.FileCount)
+	}
+	if len(loaded.Streams) != 10 || len(loaded.Faults) != 3 || len(loaded.Connects) == 0 || len(loaded.Streams[0].Path) == 0 {
+		t.Errorf("got %d faults, %d connects and streams %+v", len(loaded.Faults), len(loaded.Connects), loaded.Streams)
+	}
+}

@@ -33,6 +33,11 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{"raised limit", "duration: 200s", "duration: 200s\nlimits: {session_ttl: 11m}", "11m0s must be from"},
 		{"three regions in a round trip", "between: [east, central]", "between: [east, central, west]", "between has 3 regions"},
 		{"negative rate", "rate: 667", "rate: -1", "rate=-1"},
+		{"period beside a rate", "rate: 14333", "rate: 14333\n      period: 1s", "period=1s excludes rate"},
+		{"site service that no site has", "rate: 667", "rate: 667\n      at_site: true", "needs population.site_services"},
+		{"negative line rate", "uplinks: 3", "site_line_mbit: -1", "site_line_mbit=-1"},
+		{"empty transfer", "  readers:", "  transfers: [{count: 1}]\n  readers:", "transfers[0].bytes=0"},
+		{"killed site", "role: hosting, share", "role: site, share", "role site needs action cut"},
 		{"unknown check", "require: [P1,", "require: [P9,", `unknown check "P9"`},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -82,4 +87,19 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("duration=%s was accepted", parsed.Duration)
 		}
 	})
+}
+
+func TestReferenceRemovesNoEndpoint(t *testing.T) {
+	source, err := Parse([]byte(readReference(t)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, fault := range source.Faults {
+		if fault.RemovesEndpoints() {
+			t.Errorf("fault %+v would lift the limit on ineligible connects", fault)
+		}
+	}
+	if regionLoss := (Fault{Action: PowerOff, Target: Target{Regions: []string{"east"}}}); !regionLoss.RemovesEndpoints() {
+		t.Error("the loss of a region is expected to remove endpoints")
+	}
 }
