@@ -50,4 +50,5 @@ One run each, seed 1, on a shared machine.
 | `busy-site` | 3,754 of 11,010 warm connects fail, and the median takes 5.9 s. 4.2 dials for each connect before any fault. P3, P5 and F2 fail. |
 | `router-deaths` | Gap p99 with the device sending: 788 ms (transit), 825 ms (egress), 823 ms (ingress). With the host sending, 28 s after a silent ingress. 111 repeats by the simulator hid as many unknown outcomes. |
 | `host-speaks-first` | The host's first message waits 1.7 s after a transit router's death and 41 s after an egress's (p99). After an ingress's reset, 125 of 397 had not arrived 25 s later. |
+| `host-loss` | 430 dials for each connect while the hosts are dead, and each connect to them takes its whole 10 s to fail. |
 | `site-outages` | 6.1 connection attempts for each connect while the routers are frozen. After the devices' power cut, hosts still serve 482 streams 62 s after the run. The run was void for lag. |
