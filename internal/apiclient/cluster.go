@@ -44,6 +44,12 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			member.Suspension = own.Suspension
 		}
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
+		for _, warning := range view.ProviderWarnings {
+			if !slices.Contains(best.ProviderWarnings, warning) {
+				best.ProviderWarnings = append(best.ProviderWarnings, warning)
+				best.Warnings = append(best.Warnings, warning)
+			}
+		}
 	}
 	return best, nil
 }

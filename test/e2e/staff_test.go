@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,6 +43,10 @@ mappings: [{claim: groups, value: pickers, attributes: [scanner], role: helpdesk
 	provider.RotateKey()
 	provider.RevokeGrants()
 	c.runAs("ada", "login", "--oidc").requireExit(exitPermissionDenied)
+	status := decodeOutput[struct{ Warnings []string }](c.runAsAdmin("cluster", "status"))
+	if !strings.Contains(fmt.Sprint(status.Warnings), "oidc sync corp") {
+		t.Errorf("warnings = %q, expected one about the provider's key", status.Warnings)
+	}
 	c.runAsAdmin("oidc", "sync", "corp").requireExit(0).requireOutput(`"changed": true`)
 	c.waitForQuorum(c.Controllers...)
 	killNodes(c.Controllers[:3]...)

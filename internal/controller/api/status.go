@@ -63,7 +63,8 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		}
 		status.Members = append(status.Members, described)
 	}
-	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.ListProviderWarnings())
+	status.ProviderWarnings = s.ListProviderWarnings()
+	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), status.ProviderWarnings)
 	return status
 }
 

@@ -138,8 +138,11 @@ type ClusterStatus struct {
 	ClusterTimeMs int64 `protobuf:"varint,14,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// Cluster time minus the median wall clock of the reachable controllers. 0 if unknown.
 	ClusterTimeOffsetMs int64 `protobuf:"varint,20,opt,name=cluster_time_offset_ms,json=clusterTimeOffsetMs,proto3" json:"cluster_time_offset_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those of warnings that concern an OIDC provider. Only a controller that has refused
+	// an ID token knows of its key, so the Go client gathers these from all that it reaches.
+	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -275,6 +278,13 @@ func (x *ClusterStatus) GetClusterTimeOffsetMs() int64 {
 		return x.ClusterTimeOffsetMs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetProviderWarnings() []string {
+	if x != nil {
+		return x.ProviderWarnings
+	}
+	return nil
 }
 
 type Lease struct {
@@ -1316,7 +1326,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
-	"\x10GetStatusRequest\"\xa7\x04\n" +
+	"\x10GetStatusRequest\"\xd4\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1336,7 +1346,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x0epending_blocks\x18\f \x03(\tR\rpendingBlocks\x12,\n" +
 	"\x12next_controller_id\x18\r \x01(\rR\x10nextControllerId\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\x123\n" +
-	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\"r\n" +
+	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\x12+\n" +
+	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\"r\n" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
