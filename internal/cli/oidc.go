@@ -41,7 +41,7 @@ func (a *application) ignoreIDTokenErrors(ctx context.Context, source idTokenSou
 	var warning sync.Once
 	return func() string {
 		idToken, err := source(ctx)
-		if err != nil && !a.useDeviceFlow {
+		if err != nil {
 			warning.Do(func() { fmt.Fprintln(a.stderr, "holdfast: warning:", err) })
 		}
 		return idToken
@@ -69,20 +69,28 @@ func (a *application) runDeviceFlow(ctx context.Context, provider *apiv1.OidcCli
 
 // logInWithDeviceFlow saves the provider's tokens only once a controller has accepted
 // them, so that a login as the wrong person replaces nothing.
-func (a *application) logInWithDeviceFlow(ctx context.Context, api *apiclient.Client) (*apiv1.LoginResponse, error) {
+func (a *application) logInWithDeviceFlow(ctx context.Context) error {
+	if err := a.requireIdentity(); err != nil {
+		return err
+	}
+	// This client has no ID token source, which would try to refresh the login that is being replaced.
+	api, err := apiclient.Open(a.identityFile, apiclient.Options{Controller: a.controller})
+	if err != nil {
+		return err
+	}
+	defer api.Close()
 	provider, err := api.GetOIDCClient(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	tokens, err := a.runDeviceFlow(ctx, provider)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	response, err := api.Login(ctx, tokens.IDToken)
-	if err != nil {
-		return nil, err
+	if _, err := api.Login(ctx, tokens.IDToken); err != nil {
+		return err
 	}
-	return response, tokens.Save(ctx, a.identityFile)
+	return tokens.Save(ctx, a.identityFile)
 }
 
 // obtainIDToken sets the ID token of enrollment. The caller saves the tokens of a
@@ -97,7 +105,7 @@ func (a *application) obtainIDToken(ctx context.Context, enrollment *apiclient.E
 		return nil, err
 	}
 	if grant.OidcClient == nil {
-		return nil, newUsageError("this token names no issuer: --oidc needs a new one from `holdfast enrollment create --oidc-provider NAME`")
+		return nil, newUsageError("this token names no issuer: --oidc needs one from `holdfast enrollment create --oidc-provider NAME`")
 	}
 	tokens, err := a.runDeviceFlow(ctx, grant.OidcClient)
 	if err != nil {

@@ -19,7 +19,7 @@ func (a *application) newLoginCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "login", Short: "Print a session token", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
-			response, err := a.logIn(ctx, api)
+			response, err := api.Login(ctx, "")
 			if err != nil {
 				return err
 			}
@@ -33,14 +33,16 @@ func (a *application) newLoginCommand() *cobra.Command {
 		}),
 	}
 	a.addDeviceFlowFlag(command)
-	return command
-}
-
-func (a *application) logIn(ctx context.Context, api *apiclient.Client) (*apiv1.LoginResponse, error) {
-	if a.useDeviceFlow {
-		return a.logInWithDeviceFlow(ctx, api)
+	printSession := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if a.useDeviceFlow {
+			if err := a.logInWithDeviceFlow(command.Context()); err != nil {
+				return err
+			}
+		}
+		return printSession(command, arguments)
 	}
-	return api.Login(ctx, "")
+	return command
 }
 
 // isRenewalDue uses the local clock as a hint only: controllers decide validity.

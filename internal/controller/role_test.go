@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -164,10 +163,9 @@ func TestRotatedProviderKeyIsReported(t *testing.T) {
 	expectReport := func(refusalCount int) {
 		t.Helper()
 		hasWarning := slices.ContainsFunc(c.controllers[0].Status().Warnings, func(warning string) bool { return strings.Contains(warning, "oidc sync corp") })
-		response := must(http.Get("http://" + c.controllers[0].MetricsAddress() + "/metrics"))
-		defer response.Body.Close()
-		series := fmt.Appendf(nil, "holdfast_oidc_unknown_key_refusals_total{provider=\"corp\"} %d\n", refusalCount)
-		if hasSeries := bytes.Contains(must(io.ReadAll(response.Body)), series); !hasSeries || hasWarning != (refusalCount > 0) {
+		metrics := sendHTTP(t, http.DefaultClient, "http://"+c.controllers[0].MetricsAddress()+"/metrics", nil).body
+		series := fmt.Sprintf("holdfast_oidc_unknown_key_refusals_total{provider=\"corp\"} %d\n", refusalCount)
+		if hasSeries := strings.Contains(metrics, series); !hasSeries || hasWarning != (refusalCount > 0) {
 			t.Errorf("has_series=%t has_warning=%t, expected %s", hasSeries, hasWarning, series)
 		}
 	}

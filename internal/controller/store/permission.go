@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -145,6 +144,5 @@ func (s *Snapshot) checkSupportTarget(id uint32) error {
 	if index < 0 {
 		return nil
 	}
-	reason := fmt.Sprintf("identity %q is an admin or has a role", identities[index].Name)
-	return apierror.New(apierror.PermissionDenied, "role helpdesk may not change identity %q: %s", s.identities.findName(id), reason)
+	return apierror.New(apierror.PermissionDenied, "role helpdesk may not change an admin or an identity with a role, and this would change %q", identities[index].Name)
 }

@@ -199,6 +199,8 @@ func TestCommandsWithoutARevisionKeepTheirOutcomes(t *testing.T) {
 	}
 	f.Snapshot = replica.working
 	f.expectBlocked(false, "ann+phone", "ann+tablet")
+	f.apply(newIdentityToken("creatorless", "admin"))
+	f.expectRefusal(newRedemption("creatorless"), apierror.Unauthenticated, "records no creator")
 	if blockedMs := f.findIdentity("ann").BlockedMs; blockedMs != 0 {
 		t.Errorf("BlockedMs = %d, expected 0 as in a snapshot of v0.2.0", blockedMs)
 	}

@@ -48,12 +48,18 @@ func (e *edit) mergeEnrollmentToken(token *apiv1.EnrollmentToken) (err error) {
 }
 
 // checkTokenAuthority treats a redemption as a late write by the token's creator.
-func (s *Snapshot) checkTokenAuthority(token *apiv1.EnrollmentToken, targetKey []byte) error {
+func (e *edit) checkTokenAuthority(token *apiv1.EnrollmentToken, targetKey []byte) error {
 	if token.Creator == nil {
+		// The creator may have been removed, so the token must not take over an admin.
+		target, _ := e.identities.findIdentity(token.TargetId)
+		replacesAdminKey := token.TargetKind == apiv1.Kind_KIND_IDENTITY && target.Admin && target.Enrolled
+		if replacesAdminKey && e.revision >= revisionTrackedAuthority {
+			return apierror.New(apierror.Unauthenticated, "the enrollment token records no creator, so it cannot replace the key of admin %q: create a new one", token.Target)
+		}
 		return nil
 	}
-	permission := s.ResolvePermission(token.Creator)
-	maySupport := permission == PermissionSupport && token.TargetKind == apiv1.Kind_KIND_IDENTITY && s.checkSupportTarget(token.TargetId) == nil
+	permission := e.ResolvePermission(token.Creator)
+	maySupport := permission == PermissionSupport && token.TargetKind == apiv1.Kind_KIND_IDENTITY && e.checkSupportTarget(token.TargetId) == nil
 	if permission < PermissionAdminister && !maySupport {
 		return apierror.New(apierror.Unauthenticated, "the enrollment token is void: its creator, identity id=%d, may no longer enroll %q", token.Creator.Id, token.Target)
 	}
