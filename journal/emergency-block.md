@@ -51,4 +51,4 @@ refuses an actor that unblocks itself: that actor is not blocked in committed st
 
 **Backups.** The CLI takes the snapshot from the controller with the greatest index, which in a partition is the one that lacks the
 block. Blocks are therefore sections that precede the snapshot, and the client concatenates one from each controller that has any.
-A backup with none is in the format of v0.2.0.
+A backup with none is a plain snapshot, as in v0.2.0.

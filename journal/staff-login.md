@@ -35,6 +35,7 @@ The first version waited those 2 s in every request, and at exit waited for a co
 ## Against a real provider
 
 The npm package `oidc-provider` 9.17.0 ran on loopback with its device flow, rotating refresh tokens and ID tokens of 10 s. For 35 s, a proxy with 8 s sessions and four
-concurrent CLI commands shared one login: 270 of 270 operations succeeded, with 6 refreshes and no refused one. That run found one fault: `login --oidc`
+concurrent CLI commands shared one login: 270 of 270 operations succeeded, with 6 refreshes and no refused one. That run found two faults. `cluster status` showed an unknown key only if
+the controller that answered had refused it, so the client now gathers those warnings. And `login --oidc`
 first tried to refresh the dead login that it was replacing, and printed that failure before its prompt. `mockoidc` has no device flow, so `make test` uses
 a small provider of the project's own. The Google and Entra cases were tested only with tokens made by hand.

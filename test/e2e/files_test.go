@@ -101,8 +101,11 @@ func TestUnitsRestartAfterEveryExit(t *testing.T) {
 		content, err := os.ReadFile(unit)
 		requireNoError(t, err)
 		text := string(content)
-		if strings.Contains(text, "RestartPreventExitStatus") || !strings.Contains(text, "\nRestart=always\n") || !strings.Contains(text, " time-sync.target") {
-			t.Errorf("%s: expected Restart=always, no RestartPreventExitStatus, and time-sync.target", unit)
+		// systemd refuses Restart=always in a oneshot unit, whose timer starts it again instead.
+		timer, _ := os.ReadFile(strings.TrimSuffix(unit, ".service") + ".timer")
+		isRepeated := strings.Contains(text, "\nRestart=always\n") || strings.Contains(string(timer), "\nOnUnitInactiveSec=")
+		if strings.Contains(text, "RestartPreventExitStatus") || !isRepeated || !strings.Contains(text, " time-sync.target") {
+			t.Errorf("%s: expected Restart=always or a timer, no RestartPreventExitStatus, and time-sync.target", unit)
 		}
 	}
 }
