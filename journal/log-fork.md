@@ -61,3 +61,4 @@ Each safeguard was removed by itself, with 1,000 seeds.
 A sweep of 30,000 seeds from 10001 failed one, and that was an older fault. In seed 18708 a recovery ended inside a tick, which went on to send the
 new epoch before it was durable. The coordinator crashed, and every member followed an epoch that had no voter. The existing test of that rule looked
 at what routers are told, and not at peers.
+With the fix, the same 30,000 seeds pass: 1.5 million acknowledged writes and 39,973 old disks, of which 25,971 had no router to object.
