@@ -36,7 +36,7 @@ hashes has the same limit. Histories can part only where a leader starts, so eac
 each term, for 4,096 checkpoints. The first entry alone is not enough: it is empty, and equal under two leaders of one term.
 
 Members of v0.2.0 have snapshots at different indexes and no hash. The leader starts one with an entry that v0.2.0 reads as an abort.
-A rolling upgrade of five controllers with a snapshot of 420,000 identities refused 0 of 190 writes.
+A rolling upgrade of five controllers with 420,000 identities and a version 1 snapshot refused 0 of 190 writes.
 
 A mismatch used to fence the member that was behind, and told the operator to empty it. That member held the acknowledged write.
 
@@ -61,3 +61,4 @@ Each safeguard was removed by itself, with 1,000 seeds.
 A sweep of 30,000 seeds from 10001 failed one, and that was an older fault. In seed 18708 a recovery ended inside a tick, which went on to send the
 new epoch before it was durable. The coordinator crashed, and every member followed an epoch that had no voter. The existing test of that rule looked
 at what routers are told, and not at peers.
+With the fix, the same 30,000 seeds pass: 1.5 million acknowledged writes and 39,973 old disks, of which 25,971 had no router to object.

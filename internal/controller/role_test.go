@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -17,8 +16,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
@@ -100,11 +99,11 @@ func (c *testCluster) commitProvider(provider *oidctest.Provider, mappings ...*a
 
 func (c *testCluster) enrollStaff(idToken, deviceName string) *pki.Credentials {
 	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_OidcProvider{OidcProvider: "corp"}})
-	return c.redeemToken(client.Enrollment{Token: token, IDToken: idToken, Name: deviceName})
+	return c.redeemToken(apiclient.Enrollment{Token: token, IDToken: idToken, Name: deviceName})
 }
 
-func (c *testCluster) connectStaff(credentials *pki.Credentials, idToken string) *client.Client {
-	connected := must(client.New(credentials, client.Options{ReadIDToken: func() string { return idToken }}))
+func (c *testCluster) connectStaff(credentials *pki.Credentials, idToken string) *apiclient.Client {
+	connected := must(apiclient.New(credentials, apiclient.Options{ReadIDToken: func() string { return idToken }}))
 	connected.ObserveIndex(c.admin.Index())
 	c.t.Cleanup(func() { _ = connected.Close() })
 	return connected
@@ -126,7 +125,7 @@ func TestStaffHaveTheRoleOfTheirIDToken(t *testing.T) {
 	token := retryTransient(t, func(ctx context.Context) (*apiv1.CreateEnrollmentResponse, error) {
 		return helpdesk.CreateEnrollment(ctx, &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "scanner"}})
 	})
-	c.redeemToken(client.Enrollment{Token: token.Token})
+	c.redeemToken(apiclient.Enrollment{Token: token.Token})
 	requireCode(t, "helpdesk writes configuration", discard(helpdesk.Apply(ctx, &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "x"})})), apierror.PermissionDenied)
 	waitUntil(t, "the role that bob gained after enrolling is recorded", func() bool {
 		listed, err := viewer.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "bob", Linearizable: true})
@@ -164,10 +163,9 @@ func TestRotatedProviderKeyIsReported(t *testing.T) {
 	expectReport := func(refusalCount int) {
 		t.Helper()
 		hasWarning := slices.ContainsFunc(c.controllers[0].Status().Warnings, func(warning string) bool { return strings.Contains(warning, "oidc sync corp") })
-		response := must(http.Get("http://" + c.controllers[0].MetricsAddress() + "/metrics"))
-		defer response.Body.Close()
-		series := fmt.Appendf(nil, "holdfast_oidc_unknown_key_refusals_total{provider=\"corp\"} %d\n", refusalCount)
-		if hasSeries := bytes.Contains(must(io.ReadAll(response.Body)), series); !hasSeries || hasWarning != (refusalCount > 0) {
+		metrics := sendHTTP(t, http.DefaultClient, "http://"+c.controllers[0].MetricsAddress()+"/metrics", nil).body
+		series := fmt.Sprintf("holdfast_oidc_unknown_key_refusals_total{provider=\"corp\"} %d\n", refusalCount)
+		if hasSeries := strings.Contains(metrics, series); !hasSeries || hasWarning != (refusalCount > 0) {
 			t.Errorf("has_series=%t has_warning=%t, expected %s", hasSeries, hasWarning, series)
 		}
 	}

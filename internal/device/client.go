@@ -10,7 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/client"
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -67,7 +67,7 @@ func NewClient(credentials *pki.Credentials, options Options) *Client {
 		Endpoint: endpoint.Config{MemoryLimit: options.MemoryLimit, Offload: c.driver.Offload},
 	}
 	if config.IsSaved {
-		config.KnownIndex = client.LoadIndex(options.IdentityFile, credentials.ClusterID)
+		config.KnownIndex = apiclient.LoadIndex(options.IdentityFile, credentials.ClusterID)
 	}
 	c.machine = NewMachine(config, (*shellOutput)(c))
 	return c
@@ -179,7 +179,7 @@ func (c *Client) fetchDirectory(routers []string) (*pki.Credentials, error) {
 	if len(held.Controllers) == 0 && c.options.Controller == "" {
 		return held, nil
 	}
-	api, err := client.New(held, client.Options{Controller: c.options.Controller, Network: c.options.Network})
+	api, err := apiclient.New(held, apiclient.Options{Controller: c.options.Controller, Network: c.options.Network})
 	if err != nil {
 		return nil, err
 	}
