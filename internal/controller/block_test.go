@@ -15,7 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -64,7 +64,7 @@ func TestLogRefusesThePendingBlockOfARemovedAdmin(t *testing.T) {
 
 // gatedNetwork refuses to dial while isCut is set.
 type gatedNetwork struct {
-	wire.TCP
+	transport.TCP
 	isCut *atomic.Bool
 }
 

@@ -5,7 +5,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -13,10 +14,10 @@ import (
 func TestRouterAddressMustBeUTF8(t *testing.T) {
 	c := startCluster(t, 1)
 	c.startNetwork()
-	config := c.enroll(&apiv1.Router{Name: "faulty", Region: "east"}).ClientTLS(wire.ProtocolControl, pki.RoleController)
-	conn := wire.NewConn(must(wire.DialTLS(t.Context(), wire.TCP{}, c.controllers[0].Address(), config)), wire.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
+	config := c.enroll(&apiv1.Router{Name: "faulty", Region: "east"}).ClientTLS(protocol.Control, pki.RoleController)
+	conn := transport.NewConn(must(transport.DialTLS(t.Context(), transport.TCP{}, c.controllers[0].Address(), config)), transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
 	defer conn.Close()
-	_ = conn.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1, Address: "\xff:1"}}})
+	_ = conn.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1, Address: "\xff:1"}}})
 	reply := new(wirev1.ControllerMessage)
 	if err := conn.ReadMessage(reply); err != nil {
 		t.Fatal(err)

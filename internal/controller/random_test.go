@@ -9,7 +9,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -60,9 +61,9 @@ func fillMessage(random *rand.Rand, message protoreflect.Message) {
 
 // sendRandomMessages returns once the peer has answered a last request, so it has read all that came before.
 func sendRandomMessages[Request interface {
-	wire.Message
+	transport.Message
 	ProtoReflect() protoreflect.Message
-}](t *testing.T, conn *wire.Conn, last Request, isLastReply func(payload []byte) bool) {
+}](t *testing.T, conn *transport.Conn, last Request, isLastReply func(payload []byte) bool) {
 	const messageCount = 10_000
 	go func() {
 		random := rand.New(rand.NewPCG(1, 2))
@@ -73,17 +74,17 @@ func sendRandomMessages[Request interface {
 			if device, ok := message.Interface().(*wirev1.DeviceMessage); ok && device.GetPing() != nil && device.GetPing().KeepaliveMs < 1000 {
 				device.GetPing().KeepaliveMs *= 10_000
 			}
-			_ = conn.SendMessage(message.Interface().(Request))
+			_ = conn.SendMessage(nil, protocol.Flow{}, 0, message.Interface().(Request))
 		}
-		_ = conn.SendMessage(last)
+		_ = conn.SendMessage(nil, protocol.Flow{}, 0, last)
 	}()
 	defer time.AfterFunc(waitTimeout, conn.Close).Stop()
 	for {
-		_, payload, err := conn.ReadFrame()
+		frame, err := conn.ReadFrame()
 		if err != nil {
 			t.Fatalf("no reply to the last request: %v", err)
 		}
-		if isLastReply(payload) {
+		if frame.Type == protocol.FrameMessage && isLastReply(frame.Payload) {
 			return
 		}
 	}
@@ -95,23 +96,23 @@ func TestRandomMessagesStopNoNode(t *testing.T) {
 	const lastRequestID = 12345
 	c := startCluster(t, 1)
 	c.startNetwork()
-	connect := func(credentials *pki.Credentials, address, protocol string, role pki.Role) *wire.Conn {
-		transport := must(wire.DialTLS(t.Context(), wire.TCP{}, address, credentials.ClientTLS(protocol, role)))
-		conn := wire.NewConn(transport, wire.Limits{MaxFrameSize: 1 << 24, MaxQueueSize: 1 << 28})
+	connect := func(credentials *pki.Credentials, address, protocolName string, role pki.Role) *transport.Conn {
+		secured := must(transport.DialTLS(t.Context(), transport.TCP{}, address, credentials.ClientTLS(protocolName, role)))
+		conn := transport.NewConn(secured, transport.Limits{MaxFrameSize: 1 << 24, MaxQueueSize: 1 << 28})
 		t.Cleanup(conn.Close)
 		return conn
 	}
 	identity := c.enroll(&apiv1.Identity{Name: "scanner"})
-	edge := connect(identity, identity.Routers[0].Address, wire.ProtocolEdge, pki.RoleRouter)
+	edge := connect(identity, identity.Routers[0].Address, protocol.Edge, pki.RoleRouter)
 	sendRandomMessages(t, edge, &wirev1.DeviceMessage{RequestId: lastRequestID}, func(payload []byte) bool {
 		reply := new(wirev1.EdgeMessage)
 		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID
 	})
 	edge.Close()
 
-	control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.controllers[0].Address(), wire.ProtocolControl, pki.RoleController)
-	_ = control.SendMessage(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
-	last := &wirev1.RouterMessage{RequestId: lastRequestID, Body: &wirev1.RouterMessage_Digest{Digest: &wirev1.DigestRequest{}}}
+	control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.controllers[0].Address(), protocol.Control, pki.RoleController)
+	_ = control.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
+	last := &wirev1.RouterMessage{RequestId: lastRequestID, Body: &wirev1.RouterMessage_Circuits{Circuits: &wirev1.CircuitReport{}}}
 	sendRandomMessages(t, control, last, func(payload []byte) bool {
 		reply := new(wirev1.ControllerMessage)
 		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID

@@ -94,13 +94,16 @@ func (g *Gateway) buildChanges(snapshot *store.Snapshot, cursor changeCursor) (*
 		return nil, next
 	}
 	changes := mergeChanges(entries)
+	if !isComplete || len(changes.Presence) > maxPresenceChanges {
+		// A router ignores a revocation index that it has heard, so the revocations wait for the next status.
+		changes.Everything = true
+		changes.Presence = nil
+		return changes, changeCursor{cursor.index, sequence}
+	}
 	if !revocations.IsEmpty() {
 		changes.RevocationIndex = snapshot.RevocationIndex()
 	}
-	if changes.Everything = revocations.All || !isComplete || len(changes.Presence) > maxPresenceChanges; changes.Everything {
-		changes.Presence = nil
-		return changes, next
-	}
+	changes.Everything = revocations.All
 	changes.Identities = convertIDs(revocations.Identities)
 	changes.Services = convertIDs(revocations.Services)
 	changes.Routers = convertIDs(revocations.Routers)

@@ -18,7 +18,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -46,7 +45,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
-	for _, arguments := range []string{"dial", "dial --survivors 2 --roofline=false", "login", "login --https", "lookup", "write"} {
+	for _, arguments := range []string{"dial", "dial --survivors 2 --miss-share 1 --roofline=false", "login", "login --https", "lookup", "write"} {
 		t.Run(arguments, func(t *testing.T) {
 			var output bytes.Buffer
 			if err := executeCommand(&output, strings.Fields("bench "+arguments+" --cpus 1024 --scale 0.002 --rate 30 --duration 1s -o json")...); err != nil {
@@ -65,7 +64,7 @@ func TestEachBenchmarkVerifiesAnswers(t *testing.T) {
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
-	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial --survivors 0", "dial -o csv"} {
+	for _, arguments := range []string{"", "other", "dial --cpus 0", "dial --scale 11", "dial --rate -1", "dial --duration 0s", "dial --https", "dial --miss-share 2", "dial --survivors 0", "dial -o csv"} {
 		if executeCommand(io.Discard, strings.Fields("bench "+arguments)...) == nil {
 			t.Errorf("bench %s: expected an error", arguments)
 		}
@@ -98,30 +97,31 @@ func TestAlteredAnswersAreDetected(t *testing.T) {
 		return reply, verify
 	}
 
-	reply, verify := exchange(f.buildDial(member, random))
-	check(f.verifyDigests(t.Context()))
-	sealed := reply.GetDial().SealedTicket
-	for name, alter := range map[string]func(*wirev1.Ticket){
-		"sequence":      func(ticket *wirev1.Ticket) { ticket.Sequence++ },
-		"host":          func(ticket *wirev1.Ticket) { ticket.HostId++ },
-		"egress":        func(ticket *wirev1.Ticket) { ticket.EgressId = ticket.IngressId },
-		"no backup":     func(ticket *wirev1.Ticket) { ticket.Paths = ticket.Paths[:1] },
-		"shared router": func(ticket *wirev1.Ticket) { ticket.Paths[1] = ticket.Paths[0] },
-		"missing link":  func(ticket *wirev1.Ticket) { ticket.Paths[0].Routers[1] = ticket.EgressId },
+	opened := circuit{service: int32(b.cluster.plan.DrawService(member.Device, random))}
+	reply, verify := exchange(f.buildDial(opened, false, random))
+	check(f.verifyRecords(t.Context()))
+	for name, alter := range map[string]func(*wirev1.DialReply){
+		"service":       func(dial *wirev1.DialReply) { dial.Ticket.ServiceId++ },
+		"host":          func(dial *wirev1.DialReply) { dial.Ticket.Listeners[0].HostId++ },
+		"pass":          func(dial *wirev1.DialReply) { dial.Ticket.Listeners[0].Egresses[1].Pass[0]++ },
+		"statement":     func(dial *wirev1.DialReply) { dial.Ticket.Listeners[0].Statement[9]++ },
+		"confirmation":  func(dial *wirev1.DialReply) { dial.Confirmation.ServiceIds = nil },
+		"single route":  func(dial *wirev1.DialReply) { dial.Routes[0].Routes = dial.Routes[0].Routes[:1] },
+		"shared egress": func(dial *wirev1.DialReply) { dial.Routes[0].Routes[1] = dial.Routes[0].Routes[0] },
+		"missing link":  func(dial *wirev1.DialReply) { dial.Routes[0].Routes[0].Routers[1] = member.router.id() },
 	} {
-		ticket, err := token.ParseTicket(sealed)
-		check(err)
-		key := f.findRouterByID(ticket.EgressId).ticketKey
-		alter(ticket)
-		if reply.GetDial().SealedTicket = key.Seal(ticket); verify(reply, nil) == nil {
-			t.Errorf("a ticket with altered %s passed", name)
+		altered := reply.CloneVT()
+		if alter(altered.GetDial()); verify(altered, nil) == nil {
+			t.Errorf("a reply with altered %s passed", name)
 		}
 	}
 	if verify(nil, apierror.PermissionDenied) == nil {
 		t.Error("the denial of an allowed dial passed")
 	}
-	member.router.addCircuit(member.router.allocateSequence())
-	if err := f.verifyDigests(t.Context()); !errors.Is(err, errWrongAnswer) {
+	member.router.mutex.Lock()
+	member.router.digest++
+	member.router.mutex.Unlock()
+	if err := f.verifyRecords(t.Context()); !errors.Is(err, errWrongAnswer) {
 		t.Errorf("with a circuit that the controller lacks, error = %v, expected %v", err, errWrongAnswer)
 	}
 

@@ -170,7 +170,7 @@ func (b *benchmark) loadConfiguration(ctx context.Context) error {
 
 // verifySession checks a token that was issued to identity with publicKey.
 func (c *cluster) verifySession(encoded string, identity uint32, publicKey ed25519.PublicKey) error {
-	session, err := token.VerifySession(encoded, c.Root.ClusterID, func(token.KeyID) ed25519.PublicKey { return c.signingKey.Public().(ed25519.PublicKey) })
+	session, err := token.VerifySession(encoded, c.Root.ClusterID, c.resolveKey)
 	if err != nil {
 		return err
 	}
@@ -178,4 +178,8 @@ func (c *cluster) verifySession(encoded string, identity uint32, publicKey ed255
 		return fmt.Errorf("the token is for identity_id=%d, expected %d with its key", session.IdentityID, identity)
 	}
 	return token.CheckExpiry(session.ExpiresAt, time.Now(), token.MaxSessionLifetime)
+}
+
+func (c *cluster) resolveKey(token.KeyID) ed25519.PublicKey {
+	return c.signingKey.Public().(ed25519.PublicKey)
 }

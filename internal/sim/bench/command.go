@@ -20,6 +20,11 @@ const (
 	kindLogin  = "login"
 	kindLookup = "lookup"
 	kindWrite  = "write"
+	// nameTickets names the background stream of ticket refreshes.
+	nameTickets = "tickets"
+
+	// defaultMissShare is that of the reference scenario without any prefetch.
+	defaultMissShare = 0.06
 
 	minScale, maxScale = 0.001, 10
 )
@@ -33,14 +38,16 @@ type options struct {
 	circuitCount int
 	// survivorCount is the number of controllers that share the load, of which one runs.
 	survivorCount int
-	rate          float64
-	duration      time.Duration
-	overload      bool
-	https         bool
-	roofline      bool
-	profileFile   string
-	format        string
-	logger        *slog.Logger
+	// missShare is the fraction of circuits that wait for a dial.
+	missShare   float64
+	rate        float64
+	duration    time.Duration
+	overload    bool
+	https       bool
+	roofline    bool
+	profileFile string
+	format      string
+	logger      *slog.Logger
 }
 
 // NewCommand returns the bench command. It must be mounted at the root, because
@@ -63,10 +70,11 @@ func NewCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&settings.circuitCount, "circuits", -1, "live circuits; -1 means 2 million times the scale, divided by --survivors")
 	flags.IntVar(&settings.survivorCount, "survivors", 1, "give the controller every connection, but only its share of the circuits and background logins")
+	flags.Float64Var(&settings.missShare, "miss-share", defaultMissShare, "for dial: the fraction of circuits that miss the ticket cache; 1 is ticket_cache: off")
 	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
-	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also search the rate of a bare TLS server")
+	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also measure the rate of the unavoidable work alone")
 	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file")
-	command.AddCommand(newServeCommand())
+	command.AddCommand(newServeCommand(), newRooflineCommand())
 	return command
 }
 
@@ -99,6 +107,8 @@ func (o *options) validate() error {
 		return fmt.Errorf("--survivors=%d must be at least 1", o.survivorCount)
 	case !(o.scale >= minScale && o.scale <= maxScale):
 		return fmt.Errorf("--scale=%v must be between %v and %v", o.scale, minScale, maxScale)
+	case !(o.missShare >= 0 && o.missShare <= 1):
+		return fmt.Errorf("--miss-share=%v must be between 0 and 1", o.missShare)
 	case !(o.rate >= 0 && o.rate <= maxRate):
 		return fmt.Errorf("--rate=%v must be between 0 and %v", o.rate, maxRate)
 	case o.duration < time.Second || o.duration > 2*time.Minute:
@@ -121,6 +131,8 @@ type result struct {
 	Routers       int `json:"routers"`
 	Identities    int `json:"identities"`
 	Circuits      int `json:"circuits"`
+	// Tickets is the number that all ingresses hold.
+	Tickets int `json:"tickets,omitempty"`
 
 	RatePerSecond     float64  `json:"rate_per_second"`
 	P50Ms             *float64 `json:"p50_ms"`
@@ -129,6 +141,12 @@ type result struct {
 	Attempted         int64    `json:"attempted"`
 	Failed            int64    `json:"failed"`
 	GeneratorLagP99Ms *float64 `json:"generator_lag_p99_ms"`
+	// These two describe the circuits that waited for a dial.
+	MissesPerSecond float64  `json:"misses_per_second,omitempty"`
+	MissP99Ms       *float64 `json:"miss_p99_ms,omitempty"`
+	// These two describe the refreshes of tickets. The latency is that of a batch.
+	BackgroundTicketsPerSecond float64  `json:"background_tickets_per_second,omitempty"`
+	BackgroundTicketP99Ms      *float64 `json:"background_ticket_p99_ms,omitempty"`
 	// These two describe the logins that run beside dials and lookups.
 	BackgroundLoginsPerSecond float64  `json:"background_logins_per_second,omitempty"`
 	BackgroundLoginP99Ms      *float64 `json:"background_login_p99_ms,omitempty"`
@@ -137,9 +155,8 @@ type result struct {
 	PeakRSSBytes      uint64  `json:"peak_rss_bytes"`
 	CPUUsPerOperation float64 `json:"cpu_us_per_operation"`
 
-	RooflinePerSecond         float64  `json:"roofline_per_second,omitempty"`
-	RooflineCPUUsPerOperation float64  `json:"roofline_cpu_us_per_operation,omitempty"`
-	RooflineGeneratorLagP99Ms *float64 `json:"roofline_generator_lag_p99_ms,omitempty"`
+	RooflinePerSecond         float64 `json:"roofline_per_second,omitempty"`
+	RooflineCPUUsPerOperation float64 `json:"roofline_cpu_us_per_operation,omitempty"`
 	// BulkObjectsPerSecond is the rate of loading the identities, and BulkFinalObjectsPerSecond that of the last transaction.
 	BulkObjectsPerSecond      float64         `json:"bulk_objects_per_second"`
 	BulkFinalObjectsPerSecond float64         `json:"bulk_final_objects_per_second"`

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,10 +19,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	setUpConcurrency    = 256
-	delegateBatchLength = 512
-)
+const setUpConcurrency = 256
 
 // fleet is every router and device of the plan.
 type fleet struct {
@@ -34,8 +30,13 @@ type fleet struct {
 	devices     []device
 	// views caches each team's verified service view.
 	views []atomic.Pointer[wirev1.LookupReply]
-	// bare means that the server is the roofline, whose answers have no meaning.
-	bare bool
+	// services is indexed like the plan's.
+	services []hostedService
+	// configurationIndex is the log index after set-up.
+	configurationIndex uint64
+	wrongAnswer        atomic.Pointer[error]
+	// keySetHash is that of the first login. A device that has logged in before sends it.
+	keySetHash []byte
 
 	beacon       atomic.Pointer[wirev1.Beacon]
 	maxStatusGap atomic.Int64
@@ -59,6 +60,7 @@ func (b *benchmark) newFleet(ctx context.Context) (*fleet, error) {
 	c, p := b.cluster, b.cluster.plan
 	f := &fleet{
 		cluster: c, routers: make([]*router, len(p.Routers)), views: make([]atomic.Pointer[wirev1.LookupReply], len(p.Teams)),
+		services: make([]hostedService, len(p.Services)), configurationIndex: c.admin.Index(),
 		routersByID: make([]*router, p.Nodes[p.Routers[len(p.Routers)-1]].ObjectID+1),
 	}
 	controllerKey := c.Controllers[0].ExchangeKey().PublicKey().Bytes()
@@ -66,7 +68,7 @@ func (b *benchmark) newFleet(ctx context.Context) (*fleet, error) {
 		created := &router{fleet: f, node: &p.Nodes[p.Routers[index]]}
 		f.routers[index], f.routersByID[created.id()] = created, created
 		if created.credentials, err = c.IssueRouter(created.node); err == nil {
-			created.ticketKey, err = token.DeriveTicketKey(created.credentials.ExchangeKey(), controllerKey, c.Root.ClusterID)
+			created.passKey, err = token.DerivePassKey(created.credentials.ExchangeKey(), controllerKey, c.Root.ClusterID)
 		}
 		return err
 	})
@@ -74,12 +76,19 @@ func (b *benchmark) newFleet(ctx context.Context) (*fleet, error) {
 		return nil, err
 	}
 	f.linkRouters()
+	err = process.RunParallel(ctx, len(f.services), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
+		f.initializeService(index)
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
 	// Members come first in the plan.
 	f.devices = make([]device, p.Scenario.Population.Identities)
 	for i := range f.devices {
 		member := &f.devices[i]
 		member.Device, member.router = &p.Devices[i], f.findRouter(p.ListRouters(&p.Devices[i])[0])
-		member.router.devices = append(member.router.devices, member)
+		member.router.devices = append(member.router.devices, int32(i))
 	}
 	return f, process.RunParallel(ctx, len(f.devices), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) error {
 		f.devices[index].key = c.DeriveKey(pki.RoleIdentity, uint32(f.devices[index].Identity))
@@ -133,23 +142,14 @@ func (f *fleet) observeStatus(status *wirev1.Status, previousAt, now clock.Insta
 	}
 }
 
-// computeBinding gives each host one listener for each of its services.
-func computeBinding(host, service uint32) uint64 { return uint64(host)<<32 | uint64(service) }
-
 // announcePresence reports links and terminators, and returns once the controller has applied them.
 func (f *fleet) announcePresence(ctx context.Context) error {
 	p := f.cluster.plan
 	terminators := map[*router][]*wirev1.Presence{}
-	for _, id := range p.Hosts {
-		host := &p.Nodes[id]
-		hostKey := f.cluster.DeriveKey(pki.RoleIdentity, host.ObjectID).Public().(ed25519.PublicKey)
-		for _, egress := range host.Routers {
-			for _, index := range host.Services {
-				service := uint32(p.Services[index].ID)
-				terminators[f.findRouter(egress)] = append(terminators[f.findRouter(egress)], &wirev1.Presence{
-					ServiceId: service, HostId: host.ObjectID, HostKey: hostKey, Instance: host.Name, Binding: computeBinding(host.ObjectID, service), Online: true,
-				})
-			}
+	for i := range f.services {
+		hosted := &f.services[i]
+		for _, id := range [...]uint32{hosted.egresses.First, hosted.egresses.Second} {
+			terminators[f.routersByID[id]] = append(terminators[f.routersByID[id]], hosted.presence)
 		}
 	}
 	return f.forEachRouter(ctx, func(ctx context.Context, r *router) error {
@@ -161,7 +161,8 @@ func (f *fleet) announcePresence(ctx context.Context) error {
 		}
 		r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: links}})
 		r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: true, Terminators: terminators[r]}}})
-		return r.verifyDigest(ctx)
+		_, err := r.call(ctx, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: &wirev1.Heartbeat{}}})
+		return err
 	})
 }
 
@@ -176,51 +177,21 @@ func (f *fleet) loginDevices(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	first, err := f.devices[0].router.call(ctx, f.newLoginRequest(&f.devices[0]))
+	if err != nil {
+		return err
+	}
+	session, err := token.ParseSession(first.GetLogin().GetToken())
+	if err != nil {
+		return err
+	}
+	f.keySetHash = session.KeySetHash
 	return process.RunParallel(ctx, len(f.devices), setUpConcurrency, func(ctx context.Context, index int) error {
 		member := &f.devices[index]
 		reply, err := member.router.call(ctx, f.newLoginRequest(member))
 		member.token = reply.GetLogin().GetToken()
 		return err
 	})
-}
-
-// delegateCircuits makes about circuitCount circuits live, as a takeover would.
-func (f *fleet) delegateCircuits(ctx context.Context, circuitCount int) error {
-	p, index := f.cluster.plan, f.cluster.admin.Index()
-	return f.forEachRouter(ctx, func(ctx context.Context, r *router) error {
-		random := p.NewRandom("circuits", int(r.id()))
-		target := (circuitCount*len(r.devices) + random.IntN(len(f.devices))) / len(f.devices)
-		r.mutex.Lock()
-		r.circuitTarget = target
-		r.mutex.Unlock()
-		for remaining := target; remaining > 0; remaining -= delegateBatchLength {
-			request := &wirev1.DelegateRequest{}
-			for range min(remaining, delegateBatchLength) {
-				member := r.devices[random.IntN(len(r.devices))]
-				service := &p.Services[p.DrawService(member.Device, random)]
-				host := &p.Nodes[service.Hosts[0]]
-				egress := f.findRouter(host.Routers[random.IntN(len(host.Routers))])
-				record := &wirev1.CircuitRecord{
-					Sequence: r.allocateSequence(), Epoch: circuitEpoch, Path: []uint32{r.id(), r.peers[0].id(), egress.peers[0].id(), egress.id()},
-					Access: &wirev1.Access{
-						IdentityId: uint32(member.Identity), IdentityKeyPrefix: token.KeyPrefix(member.getPublicKey()),
-						ServiceId: uint32(service.ID), HostId: host.ObjectID, Index: index,
-					},
-				}
-				request.Circuits = append(request.Circuits, record)
-				r.addCircuit(record.Sequence)
-			}
-			reply, err := r.call(ctx, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Delegate{Delegate: request}})
-			if err != nil || reply.GetDelegate().GetRevoke() != nil {
-				return errors.Join(fmt.Errorf("%w: the controller refused circuits of router %s", errWrongAnswer, r.node.Name), err)
-			}
-		}
-		return nil
-	})
-}
-
-func (f *fleet) verifyDigests(ctx context.Context) error {
-	return f.forEachRouter(ctx, func(ctx context.Context, r *router) error { return r.verifyDigest(ctx) })
 }
 
 // getPublicKey returns the second half of the private key, without a copy.
@@ -242,7 +213,7 @@ func (f *fleet) newLoginRequest(member *device) *wirev1.RouterMessage {
 		member.proof.Store(proof)
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: &wirev1.LoginRequest{
-		Device: f.describeDevice(member), Beacon: proof.beacon, Signature: proof.signature,
+		Device: f.describeDevice(member), Beacon: proof.beacon, Signature: proof.signature, Nonce: proof.signature[:16], KeySetHash: f.keySetHash,
 	}}}
 }
 

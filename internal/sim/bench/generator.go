@@ -24,6 +24,7 @@ const (
 type stream func(random *rand.Rand, started operation)
 
 type backgroundStream struct {
+	name   string
 	stream stream
 	rate   float64
 }
@@ -32,8 +33,6 @@ type backgroundStream struct {
 type load struct {
 	measured   stream
 	background []backgroundStream
-	// logins is a background stream whose latency is reported. Its rate may be 0.
-	logins backgroundStream
 	// initialRate is where a search starts, per processor of the server.
 	initialRate float64
 	// statusGap, if set, is the longest time between two Status messages on one connection.
@@ -66,12 +65,11 @@ func (b *benchmark) offerLoad(ctx context.Context, offered load, phases ...phase
 		return outcomes
 	}
 	measured := startStream(offered.measured, phases)
-	if offered.logins.rate > 0 {
-		measured.logins = startStream(offered.logins.stream, []phase{{offered.logins.rate, duration}})
-	}
+	background := map[string]*recorder{}
 	for _, other := range offered.background {
-		startStream(other.stream, []phase{{other.rate, duration}})
+		background[other.name] = startStream(other.stream, []phase{{other.rate, duration}})
 	}
+	measured.background = background
 	senders.Wait()
 	deadline := time.Now().Add(drainTimeout)
 	for _, outcomes := range recorders {

@@ -63,8 +63,11 @@ type recorder struct {
 	shedCount       atomic.Int64
 	pendingCount    atomic.Int64
 	wrongAnswer     atomic.Pointer[error]
-	// logins is the recorder of the background logins that ran beside this stream, or nil.
-	logins *recorder
+	// missLatencies and missCount cover the circuits that waited for a dial.
+	missLatencies histogram
+	missCount     atomic.Int64
+	// background holds the recorders of the streams that ran beside this one, by name.
+	background map[string]*recorder
 }
 
 func (r *recorder) countAttempted() (count int64) {
@@ -78,11 +81,12 @@ func (r *recorder) countAttempted() (count int64) {
 type operation struct {
 	recorder *recorder
 	// dueAt is the intended start, so that a slow generator cannot hide latency.
-	dueAt clock.Instant
+	dueAt  clock.Instant
+	isMiss bool
 }
 
 func (r *recorder) startOperation(dueAt, now clock.Instant) operation {
-	started := operation{r, dueAt}
+	started := operation{recorder: r, dueAt: dueAt}
 	r.pendingCount.Add(1)
 	r.lags.add(now.Sub(dueAt))
 	started.findWindow().attemptedCount.Add(1)
@@ -95,6 +99,17 @@ func (o operation) findWindow() *window {
 
 // finish must be called once. answeredAt excludes the time that verification takes.
 func (o operation) finish(answeredAt clock.Instant, err error) {
+	o.finishFrom(o.dueAt, answeredAt, err)
+}
+
+func (o operation) markMiss() operation {
+	o.recorder.missCount.Add(1)
+	o.isMiss = true
+	return o
+}
+
+// finishFrom is finish for an operation that was meant to wait until sentAt for its batch.
+func (o operation) finishFrom(sentAt, answeredAt clock.Instant, err error) {
 	defer o.recorder.pendingCount.Add(-1)
 	if err != nil {
 		if errors.Is(err, errWrongAnswer) {
@@ -104,8 +119,11 @@ func (o operation) finish(answeredAt clock.Instant, err error) {
 		}
 		return
 	}
-	latency, counts := answeredAt.Sub(o.dueAt), o.findWindow()
+	latency, counts := answeredAt.Sub(sentAt), o.findWindow()
 	o.recorder.latencies.add(latency)
+	if o.isMiss {
+		o.recorder.missLatencies.add(latency)
+	}
 	if latency < latencyLimit {
 		counts.timelyCount.Add(1)
 	}

@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"os"
 	"runtime/debug"
@@ -15,12 +13,16 @@ const (
 	// These rates of the reference scenario run beside every benchmark but write.
 	referenceLoginRate = 667
 	referenceWriteRate = 20
+	// routeRepairRate is far above what the failures of the reference scenario cause on average.
+	routeRepairRate = 20
+	// ticketRefreshInterval is half of a ticket's life.
+	ticketRefreshInterval = 10 * time.Minute
 	// generatorGCPercent trades the generator's memory for fewer collections during set-up.
 	generatorGCPercent = 200
 )
 
 // initialRates gives each search its start, per processor of the server.
-var initialRates = map[string]float64{kindDial: 16_000, kindLogin: 3_000, kindLookup: 16_000, kindWrite: 500}
+var initialRates = map[string]float64{kindDial: 32_000, kindLogin: 3_000, kindLookup: 16_000, kindWrite: 500}
 
 // benchmark is one run of the command.
 type benchmark struct {
@@ -98,21 +100,19 @@ func (b *benchmark) measureControlProtocol(ctx context.Context) error {
 	if err := b.prepareFleet(ctx, routers); err != nil {
 		return err
 	}
-	offered := load{measured: routers.newStream(b.kind), initialRate: initialRates[b.kind], statusGap: &routers.maxStatusGap}
-	withBackground := offered
-	withBackground.background = []backgroundStream{{newWriter(ctx, b.cluster.admin).newStream(true), referenceWriteRate}}
-	if b.kind != kindLogin {
-		loginRate := referenceLoginRate * b.scale / float64(b.survivorCount)
-		withBackground.logins = backgroundStream{routers.newStream(kindLogin), loginRate}
-		if b.survivorCount > 1 {
-			// At worst every session that another survivor issued is used here too.
-			withBackground.background = append(withBackground.background, backgroundStream{routers.newRequestStream(kindDial, routers.buildDialWithNewToken), loginRate * float64(b.survivorCount-1)})
-		}
+	offered := load{initialRate: initialRates[b.kind], statusGap: &routers.maxStatusGap, background: b.listBackground(ctx, routers)}
+	switch b.kind {
+	case kindDial:
+		offered.measured = routers.newCircuitStream(b.missShare)
+	case kindLogin:
+		offered.measured = routers.newRequestStream(kindLogin, routers.buildLogin)
+	default:
+		offered.measured = routers.newRequestStream(kindLookup, routers.buildLookup)
 	}
-	if err := b.measureController(ctx, withBackground); err != nil {
+	if err := b.measureController(ctx, offered); err != nil {
 		return err
 	}
-	if err := routers.verifyDigests(ctx); err != nil {
+	if err := routers.verifyRecords(ctx); err != nil {
 		return err
 	}
 	if !b.roofline || b.kind == kindLookup {
@@ -120,7 +120,30 @@ func (b *benchmark) measureControlProtocol(ctx context.Context) error {
 	}
 	routers.disconnect()
 	b.cluster.stopServers()
-	return b.measureRoofline(ctx, routers, offered)
+	return b.measureRoofline(ctx)
+}
+
+// listBackground returns this controller's share of the load that does not grow with the measured rate.
+func (b *benchmark) listBackground(ctx context.Context, routers *fleet) []backgroundStream {
+	share := 1 / float64(b.survivorCount)
+	newStream := func(name string, build requestBuilder, rate float64) backgroundStream {
+		return backgroundStream{name, routers.newRequestStream(name, build), rate}
+	}
+	b.result.Tickets = routers.countTickets()
+	streams := []backgroundStream{
+		{kindWrite, newWriter(ctx, b.cluster.admin).newStream(true), referenceWriteRate},
+		newStream(nameTickets, routers.buildTicketRefresh, share*float64(b.result.Tickets)/ticketBatchLength/ticketRefreshInterval.Seconds()),
+		newStream("routes", routers.buildRouteRepair, share*routeRepairRate*b.scale),
+	}
+	if b.kind == kindLogin {
+		return streams
+	}
+	streams = append(streams, newStream(kindLogin, routers.buildLogin, share*referenceLoginRate*b.scale))
+	if b.survivorCount > 1 {
+		// At worst every session that another survivor issued is presented here too.
+		streams = append(streams, newStream("confirmation", routers.buildConfirmation, (1-share)*referenceLoginRate*b.scale))
+	}
+	return streams
 }
 
 func (b *benchmark) prepareFleet(ctx context.Context, routers *fleet) error {
@@ -157,7 +180,15 @@ func (b *benchmark) measureController(ctx context.Context, offered load) error {
 	r.P50Ms, r.P99Ms, r.P999Ms = reported.findPercentile(0.5), reported.findPercentile(0.99), reported.findPercentile(0.999)
 	r.GeneratorLagP99Ms = reported.lags.findPercentile(0.99, reported.attemptedCount)
 	r.RSSBytes, r.PeakRSSBytes, r.CPUUsPerOperation = reported.usage.rssBytes, reported.usage.peakRSSBytes, reported.computeCPUPerOperation()
-	if logins := reported.logins; logins != nil {
+	if reported.missCount.Load() > 0 {
+		r.MissesPerSecond = math.Round(float64(reported.missLatencies.total()) / reported.duration.Seconds())
+		r.MissP99Ms = reported.findMissPercentile(0.99)
+	}
+	if tickets := reported.background[nameTickets]; tickets != nil {
+		r.BackgroundTicketsPerSecond = math.Round(float64(tickets.latencies.total()*ticketBatchLength) / reported.duration.Seconds())
+		r.BackgroundTicketP99Ms = tickets.latencies.findPercentile(0.99, tickets.countAttempted())
+	}
+	if logins := reported.background[kindLogin]; logins != nil {
 		r.BackgroundLoginsPerSecond = math.Round(float64(logins.latencies.total()) / reported.duration.Seconds())
 		r.BackgroundLoginP99Ms = logins.latencies.findPercentile(0.99, logins.countAttempted())
 	}
@@ -165,25 +196,4 @@ func (b *benchmark) measureController(ctx context.Context, offered load) error {
 		r.Overload, err = b.measureOverload(ctx, offered, r.RatePerSecond)
 	}
 	return err
-}
-
-func (b *benchmark) measureRoofline(ctx context.Context, routers *fleet, offered load) error {
-	b.logger.Info("measuring the roofline")
-	bare, err := b.startServer(b.cluster.configFiles[0], "--roofline", b.kind, "--circuits", fmt.Sprint(b.result.Circuits/len(routers.routers)))
-	if err != nil {
-		return err
-	}
-	defer bare.stop()
-	routers.bare = true
-	if err := routers.connect(ctx, b.cluster.address); err != nil {
-		return errors.Join(err, bare.readLog())
-	}
-	offered.initialRate = b.result.RatePerSecond / float64(max(1, len(b.serverCPUs)))
-	reported, err := b.findRate(ctx, offered, []*server{bare}, "")
-	if err != nil {
-		return err
-	}
-	b.result.RooflinePerSecond, b.result.RooflineCPUUsPerOperation = reported.computeRate(), reported.computeCPUPerOperation()
-	b.result.RooflineGeneratorLagP99Ms = reported.lags.findPercentile(0.99, reported.attemptedCount)
-	return nil
 }

@@ -40,9 +40,18 @@ func (m *measurement) findPercentile(quantile float64) *float64 {
 	return m.latencies.findPercentile(quantile, m.attemptedCount)
 }
 
+// findMissPercentile returns 0 if no operation was a miss.
+func (m *measurement) findMissPercentile(quantile float64) *float64 {
+	if m.missCount.Load() == 0 {
+		return new(0.0)
+	}
+	return m.missLatencies.findPercentile(quantile, m.missCount.Load())
+}
+
+// isWithinLimit judges the misses alone too, because the other circuits would hide them.
 func (m *measurement) isWithinLimit() bool {
-	p99 := m.findPercentile(0.99)
-	return p99 != nil && *p99 < float64(latencyLimit.Milliseconds())
+	isLate := func(p99 *float64) bool { return p99 == nil || *p99 >= float64(latencyLimit.Milliseconds()) }
+	return !isLate(m.findPercentile(0.99)) && !isLate(m.findMissPercentile(0.99))
 }
 
 // computeRate counts correct answers only.
@@ -87,7 +96,7 @@ func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*se
 	m.attemptedCount = m.countAttempted()
 	b.logger.Info("measured", "offered", math.Round(step.rate), "answered", m.computeRate(), "shed", m.shedCount.Load(), "duration", step.duration,
 		"p50_ms", formatPercentile(m.findPercentile(0.5)), "p99_ms", formatPercentile(m.findPercentile(0.99)),
-		"lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation())
+		"miss_p99_ms", formatPercentile(m.findMissPercentile(0.99)), "lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation())
 	return m, nil
 }
 

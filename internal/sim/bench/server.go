@@ -23,12 +23,10 @@ type profileRequest struct {
 	Duration time.Duration
 }
 
-// newServeCommand runs a controller or a roofline server until its standard
+// newServeCommand runs a controller until its standard
 // input closes, so that none outlives a benchmark that crashed.
 func newServeCommand() *cobra.Command {
-	var rooflineKind string
-	var circuitCount int
-	command := &cobra.Command{
+	return &cobra.Command{
 		Use:    "serve CONFIG",
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
@@ -37,11 +35,7 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if rooflineKind != "" {
-				err = startRoofline(config, rooflineKind, circuitCount)
-			} else {
-				_, err = controller.Start(controller.Options{Config: config})
-			}
+			_, err = controller.Start(controller.Options{Config: config})
 			for requests := json.NewDecoder(command.InOrStdin()); err == nil; {
 				var request profileRequest
 				if err = requests.Decode(&request); err == nil {
@@ -54,9 +48,6 @@ func newServeCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&rooflineKind, "roofline", "", "serve only the unavoidable work of dial or login")
-	command.Flags().IntVar(&circuitCount, "circuits", 0, "circuits that the roofline server keeps for each connection")
-	return command
 }
 
 func writeProfile(request profileRequest) error {
@@ -78,12 +69,12 @@ type server struct {
 	logFile string
 }
 
-func (b *benchmark) startServer(configFile string, flags ...string) (*server, error) {
+func (b *benchmark) startServer(configFile string) (*server, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	return b.startProcess(exec.Command(executable, append([]string{"bench", "serve", configFile}, flags...)...))
+	return b.startProcess(exec.Command(executable, "bench", "serve", configFile))
 }
 
 func (b *benchmark) startProcess(command *exec.Cmd) (*server, error) {
