@@ -33,8 +33,10 @@ type Event struct {
 	Circuit    ids.Circuit
 	Controller ids.Controller
 	Previous   ids.Controller
-	Epoch      ids.Epoch
-	Count      int
+	// Issuer is set in EventDialAccepted, to the controller whose ticket authorized the open.
+	Issuer ids.Controller
+	Epoch  ids.Epoch
+	Count  int
 	// Path is set in EventDialAccepted and EventPathSwitched.
 	Path protocol.Path
 }

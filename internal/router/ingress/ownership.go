@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -59,8 +60,12 @@ type ownership struct {
 func (t *Ingress) Epoch() ids.Epoch { return t.ownership.epoch }
 
 func (t *Ingress) observe(kind EventKind, subject *circuit) {
+	var issuer ids.Controller
+	if kind == EventDialAccepted {
+		issuer, _, _ = token.ParsePass(subject.listener.passes[0])
+	}
 	t.observer(Event{
-		Kind: kind, Circuit: ids.Circuit{Ingress: t.Self, Incarnation: t.Incarnation, Sequence: subject.sequence},
+		Kind: kind, Issuer: issuer, Circuit: ids.Circuit{Ingress: t.Self, Incarnation: t.Incarnation, Sequence: subject.sequence},
 		Controller: t.ownership.owner, Epoch: t.ownership.epoch, Path: subject.path,
 	})
 }

@@ -98,9 +98,9 @@ func (a *Analysis) checkStaleDecisions(rule *Rule) {
 		judge("read", read.Controller, read.Start, read.End, read.Code == 0)
 	}
 	for _, ownership := range a.ownerships {
-		if ownership.Accepted > 0 {
-			// The reply left the controller before the router accepted it.
-			judge("dial", ownership.Controller, ownership.At-summaryInterval-serviceHorizon, ownership.At, true)
+		if ownership.Authorized > 0 {
+			// A ticket expires with its issuer's limit, as the router's clock measures it.
+			judge("an open with a ticket", ownership.Controller, ownership.At-summaryInterval-serviceHorizon, ownership.At, true)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func newEvent(kind ingress.EventKind, sequence uint64, controller ids.Controller, epoch ids.Epoch) ingress.Event {
-	return ingress.Event{Kind: kind, Circuit: ids.Circuit{Sequence: sequence}, Controller: controller, Epoch: epoch}
+	return ingress.Event{Kind: kind, Circuit: ids.Circuit{Sequence: sequence}, Controller: controller, Issuer: controller, Epoch: epoch}
 }
 
 // takeoverEvents move circuits 1 to 3 from controller 1 to controller 2. Circuit

@@ -139,19 +139,24 @@ type Excuse string
 // The excuses, in the order in which they are tried.
 const (
 	ExcuseNoPath       Excuse = "the faults left no path between the device and a running host"
-	ExcuseNoController Excuse = "the faults left the device's routers no controller"
-	ExcuseIsolation    Excuse = "no controller was sure to be reachable and within its isolation limit, so a refusal is allowed"
+	ExcuseNoController Excuse = "the device's routers reached no controller, and it needed a login or a dial"
+	ExcuseIsolation    Excuse = "the controllers had been without quorum up to their isolation limit, and must refuse"
 	ExcuseNone         Excuse = "none"
 )
 
-// FindExcuse explains the failure of an allowed connect.
+// FindExcuse explains the failure of an allowed connect. Unlike the rules, it
+// excuses only what the ground truth certainly made impossible.
 func (a *Analysis) FindExcuse(connect history.Connect) Excuse {
+	end := connect.Start + connect.Latency
+	// Tokens are refreshed before half of their lifetime.
+	maySessionHaveExpired := connect.Start > a.firstWithoutController+a.run.SessionTTL/2
+	isPastLimit := a.Truth.getExpired(end, end, a.Truth.getCertainLease())&a.Truth.getRunning(end, end) != 0
 	switch {
 	case connect.Ineligible:
 		return ExcuseNoPath
-	case connect.NoController:
+	case connect.NoController && (connect.Cold || a.run.IsTicketCacheOff || maySessionHaveExpired):
 		return ExcuseNoController
-	case a.Truth.getServing(connect.Start, connect.Start+min(connect.Latency, serviceHorizon)) == 0:
+	case isPastLimit && !a.mustServe(connect.Start):
 		return ExcuseIsolation
 	}
 	return ExcuseNone

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
@@ -106,6 +107,8 @@ type Analysis struct {
 	gaps         map[uint64][]history.Gap
 	revocations  revocations
 	ownerships   []history.Ownership
+	// firstWithoutController is the start of the first connect that had no controller, or history.Forever.
+	firstWithoutController time.Duration
 }
 
 // Analyze indexes recorded, which the caller no longer changes.
@@ -114,6 +117,12 @@ func Analyze(recorded *history.History) *Analysis {
 		History: recorded, Truth: newTruth(recorded), run: recorded.Run(),
 		transactions: newTransactions(recorded), gaps: map[uint64][]history.Gap{},
 		revocations: newRevocations(recorded), ownerships: slices.Clone(recorded.Ownerships),
+	}
+	analysis.firstWithoutController = history.Forever
+	for _, connect := range recorded.Connects {
+		if connect.NoController {
+			analysis.firstWithoutController = min(analysis.firstWithoutController, connect.Start)
+		}
 	}
 	for _, gap := range recorded.Gaps {
 		analysis.gaps[gap.Stream] = append(analysis.gaps[gap.Stream], gap)

@@ -252,7 +252,7 @@ var violations = []violation{
 	{"connect after both limits", "P4", "both limits", func(h *history.History) { h.Connects[20].Code = 0 }},
 	{"stale controller routes beside a majority", "P4", "both limits", func(h *history.History) {
 		h.Faults[0].Kind, h.Faults[0].PeerControllers = history.FaultCut, []ids.Controller{4, 5}
-		h.Ownerships = append(h.Ownerships, history.Ownership{At: 160 * second, Controller: 5, Accepted: 1})
+		h.Ownerships = append(h.Ownerships, history.Ownership{At: 160 * second, Controller: 5, Authorized: 1})
 	}},
 	{"revoked identity dials in a healthy cluster", "P4", "revoked access", func(h *history.History) {
 		h.Connects = append(h.Connects, history.Connect{Identity: 8, Service: 1, Start: 14 * second, Access: history.AccessRevoked})

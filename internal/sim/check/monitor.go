@@ -96,6 +96,7 @@ func (o *RouterObserver) Observe(event ingress.Event) {
 	switch event.Kind {
 	case ingress.EventDialAccepted:
 		m.getSummary(event.Controller).Accepted++
+		m.getSummary(event.Issuer).Authorized++
 	case ingress.EventTakeoverStarted:
 		m.getSummary(event.Previous).Orphaned += uint32(event.Count)
 	case ingress.EventTakeoverAcknowledged:

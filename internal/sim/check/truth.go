@@ -214,18 +214,22 @@ func (t *Truth) getExpired(from, to, limit time.Duration) controllerSet {
 	return t.getIsolated(from-limit, to)
 }
 
+// getCertainLease returns how long after losing quorum a controller certainly holds its lease.
+// The margin covers the renewal interval and the product's slack inside the limit.
+func (t *Truth) getCertainLease() time.Duration {
+	return t.run.MaxIsolation - 2*time.Second - min(t.run.MaxIsolation/5, 10*time.Second)
+}
+
 // getServing returns the controllers that must serve logins and dials
 // throughout [from, to]: those that are reachable and certainly hold a lease.
 func (t *Truth) getServing(from, to time.Duration) controllerSet {
-	// The margin covers the renewal interval and the product's slack inside the limit.
-	margin := 2*time.Second + min(t.run.MaxIsolation/5, 10*time.Second)
 	var leased controllerSet
-	for index := t.findState(min(from, to-t.run.MaxIsolation+margin)); index <= t.findState(from); index++ {
+	for index := t.findState(min(from, to-t.getCertainLease())); index <= t.findState(from); index++ {
 		stateEnd := history.Forever
 		if index+1 < len(t.states) {
 			stateEnd = t.states[index+1].start
 		}
-		if to < stateEnd+t.run.MaxIsolation-margin {
+		if to < stateEnd+t.getCertainLease() {
 			leased |= t.states[index].quorate
 		}
 	}

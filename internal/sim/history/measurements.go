@@ -60,7 +60,7 @@ type FinalState struct {
 // Holder names a kind of node that keeps state for a circuit.
 type Holder string
 
-// The holders. Transit and egress routers keep nothing for a circuit. A host counts only the streams that its application reads or writes.
+// The holders. Transit and egress routers keep nothing for a circuit.
 const (
 	HeldByIngress    Holder = "ingress"
 	HeldByController Holder = "controller"

@@ -185,6 +185,8 @@ type Connect struct {
 	ConnectionAttempts uint32
 	// NoController means that none of the device's routers could reach a running controller at Start.
 	NoController bool
+	// OpenAttempts counts the circuits that the device's SDK requested meanwhile, for this and any other stream.
+	OpenAttempts uint32
 }
 
 // Login is one login, retries included.
@@ -350,6 +352,8 @@ type Ownership struct {
 	// LiveChange is the change in the number of live circuits whose last
 	// acknowledged owner is the controller.
 	LiveChange int32
+	// Authorized counts the circuits that opened with a ticket that the controller issued.
+	Authorized uint32
 }
 
 // OwnershipViolation is a router event that contradicts the circuit's earlier events.

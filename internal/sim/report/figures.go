@@ -51,6 +51,8 @@ type Latency struct {
 	Ineligible int `json:"ineligible"`
 	// SimulatorRetries counts the repeats after OUTCOME_UNKNOWN that the simulator added to the SDK's own, for eligible connects.
 	SimulatorRetries int `json:"simulator_retries"`
+	// OpenAttempts sums the circuits that SDKs requested during eligible connects.
+	OpenAttempts int `json:"open_attempts"`
 	// MaxConnectionAttempts is the most TCP connections that a device started during one connect.
 	MaxConnectionAttempts int `json:"max_connection_attempts"`
 	Distribution
@@ -84,6 +86,7 @@ func measureWindow(recorded *history.History, start, end time.Duration) Window {
 				result.Ineligible++
 			} else {
 				samples = append(samples, getLatency(connect))
+				result.OpenAttempts += int(connect.OpenAttempts)
 				result.SimulatorRetries += int(connect.RepeatCount)
 				result.MaxConnectionAttempts = max(result.MaxConnectionAttempts, int(connect.ConnectionAttempts))
 			}

@@ -198,7 +198,7 @@ func TestPageListsEveryFaultAndExplainsFailures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"kill router-39", "89.0 s (80)", "Not expected", "Expected: no controller was sure"} {
+	for _, expected := range []string{"kill router-39", "89.0 s (80)", "Not expected", "Expected: the controllers had been without quorum"} {
 		if !strings.Contains(string(page), expected) {
 			t.Errorf("expected %q in report.html", expected)
 		}

@@ -151,6 +151,7 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 		return
 	}
 	initialAttemptCount := source.connectionAttemptCount.Load()
+	initialOpenCount := next.client.Stats().DialAttempts
 	record := history.Connect{
 		Start: next.start, Lag: child.Now() - next.start, Identity: source.Identity, Service: next.service.ID,
 		Access: next.access, Cold: next.previous != nil,
@@ -170,6 +171,7 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 	record.Latency = result.arrival - next.start
 	record.Code = classifyError(result.err)
 	record.WrongReply = result.isWrong()
+	record.OpenAttempts = uint32(next.client.Stats().DialAttempts - initialOpenCount)
 	record.RepeatCount = result.repeatCount
 	record.ConnectionAttempts = source.connectionAttemptCount.Load() - initialAttemptCount
 	// The answer was due within the round trips of an undisturbed connect. A

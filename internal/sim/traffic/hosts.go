@@ -28,9 +28,7 @@ type Hosts struct {
 	exchanges *exchangePool
 	hosts     []*host
 	// nextFault is closed, and replaced, just after each fault of a router.
-	nextFault atomic.Pointer[chan struct{}]
-	// servedCount counts the streams that a goroutine is serving.
-	servedCount            atomic.Int64
+	nextFault              atomic.Pointer[chan struct{}]
 	connectionAttemptCount atomic.Uint64
 	// uploadedBytes counts the verified bytes of transfers.
 	uploadedBytes atomic.Uint64
@@ -41,10 +39,11 @@ type host struct {
 	*Hosts
 	node *plan.Node
 
-	// mutex guards the current start's network and client.
-	mutex   sync.Mutex
-	network *faultnet.Network
-	client  *sdk.Client
+	// mutex guards the current start's network, client and listeners.
+	mutex     sync.Mutex
+	network   *faultnet.Network
+	client    *sdk.Client
+	listeners []*sdk.Listener
 }
 
 // NewHosts returns the hosts of child, which are not yet started.
@@ -79,11 +78,13 @@ func (h *Hosts) SetUp(ctx context.Context) error {
 // RunTraffic does nothing, because hosts only answer.
 func (h *Hosts) RunTraffic(context.Context) {}
 
-// AddTotals counts the hosts' connection attempts, uploads and served streams.
+// AddTotals counts the hosts' connection attempts, uploads and streams.
 func (h *Hosts) AddTotals(totals *process.Sample) {
 	totals.Counts[history.HostConnections] += h.connectionAttemptCount.Load()
 	totals.Counts[history.TransferredBytes] += h.uploadedBytes.Load()
-	totals.HeldCircuits[history.HeldByHost] += int(h.servedCount.Load())
+	for _, current := range h.hosts {
+		totals.HeldCircuits[history.HeldByHost] += current.countStreams()
+	}
 }
 
 // HandleEpisode schedules the outages of this process's hosts, and their pushes after a router's fault.
@@ -129,7 +130,19 @@ func (h *host) start(ctx context.Context) ([]*sdk.Listener, error) {
 	case err != nil:
 		return nil, err
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.listeners = listeners
 	return listeners, nil
+}
+
+func (h *host) countStreams() (count int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, listener := range h.listeners {
+		count += listener.StreamCount()
+	}
+	return count
 }
 
 func (h *host) stop() {
@@ -138,6 +151,7 @@ func (h *host) stop() {
 	if h.client != nil {
 		h.network.Kill()
 		_ = h.client.Close()
+		h.listeners = nil
 	}
 }
 
@@ -154,8 +168,6 @@ func (h *Hosts) acceptConnections(ctx context.Context, listener *sdk.Listener, s
 // serveConnection keeps neither a goroutine nor a reference for an idle stream:
 // the client's Close ends it at both ends. The client records every failure.
 func (h *Hosts) serveConnection(ctx context.Context, conn *sdk.Conn, service string) {
-	h.servedCount.Add(1)
-	defer h.servedCount.Add(-1)
 	header, seed, err := h.answerRequest(conn, service)
 	if err == nil {
 		err = h.continueStream(ctx, conn, header, seed)
