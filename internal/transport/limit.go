@@ -16,10 +16,13 @@ const (
 	// additiveSize is added to each limit, so that the hops of one line converge on equal rates.
 	additiveSize = 256
 
-	// A round lasts one round trip, and at least these.
+	// A queue lowers the limit only once it has stood for these, and for a round trip.
+	// A shorter one is a stall of a radio or a processor, which needs a higher limit.
+	minReductionDuration = 250 * time.Millisecond
+	minReductionSamples  = 4
+
+	// A round lasts one round trip, and at least minRoundDuration.
 	minRoundDuration = 5 * time.Millisecond
-	minRoundSamples  = 4
-	maxRoundDuration = 500 * time.Millisecond
 	// Each round without a queue doubles the limit's growth. After doublingRounds of them, the limit itself doubles.
 	doublingRounds = 6
 	// saturationRounds is how many rounds a hop counts as saturated after it delayed a frame.
@@ -28,7 +31,11 @@ const (
 	// The time between two drains is minDrainPeriod, doubled until it has drainPeriodRoundTrips.
 	minDrainPeriod        = time.Second
 	drainPeriodRoundTrips = 12
-	minDrainDuration      = 30 * time.Millisecond
+	// A hop with a steady limit and no foreign queue drains only once in routineDrainPeriods.
+	routineDrainPeriods = 8
+	// A drain with fewer samples may not have found the queue empty, so the one before it counts too.
+	minDrainSamples  = 8
+	minDrainDuration = 30 * time.Millisecond
 )
 
 // inFlightLimit sizes a hop's bytes in flight, so that the line is full and the
@@ -42,7 +49,8 @@ type inFlightLimit struct {
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
 
-	round limitRound
+	reduction limitReduction
+	round     limitRound
 	// clearRounds counts the consecutive rounds without a queue of this hop's own, up to doublingRounds.
 	clearRounds int
 	// saturatedRounds counts down from saturationRounds.
@@ -51,10 +59,15 @@ type inFlightLimit struct {
 }
 
 type limitRound struct {
-	startedAt   clock.Instant
-	sampleCount int
+	startedAt clock.Instant
 	// isClear says that a sample found no queue of this hop's own.
 	isClear bool
+}
+
+// limitReduction holds consecutive samples that found a queue of this hop's own.
+type limitReduction struct {
+	startedAt   clock.Instant
+	sampleCount int
 	// maxSize is the greatest limit that a sample asked for.
 	maxSize int
 }
@@ -64,13 +77,16 @@ type limitRound struct {
 type limitDrain struct {
 	// period is the wall clock at the last sample, in units of minDrainPeriod.
 	period int64
+	// peakSize is the greatest limit since a drain was last due.
+	peakSize    int
+	sampleCount int
 	// isActive holds until a probe from after endsAt is answered.
 	isActive bool
 	// size replaces the limit until endsAt.
 	size   int
 	endsAt clock.Instant
-	// least holds the least delays since the drain started.
-	least queueDelays
+	// least holds the least delays since the drain started, and previousLeast those of the drain before.
+	least, previousLeast queueDelays
 }
 
 // newInFlightLimit takes the round trip of the handshake, or 0.
@@ -129,7 +145,8 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	if l.advanceDrain(sample, delays, int(bytesPerNanosecond*float64(l.baseRoundTrip))) {
 		l.round = limitRound{startedAt: sample.answeredAt}
 	} else {
-		l.advanceRound(sample, isClear, size)
+		l.advanceRound(sample, isClear)
+		l.advanceReduction(sample, isClear, size)
 	}
 }
 
@@ -138,9 +155,13 @@ func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays, em
 	drain := &l.drain
 	if drain.isActive {
 		drain.least.lowerTo(delays)
+		drain.sampleCount++
 		if sample.sentAt >= drain.endsAt {
 			drain.isActive = false
 			l.foreign = drain.least
+			if drain.sampleCount < minDrainSamples {
+				l.foreign.lowerTo(drain.previousLeast)
+			}
 		}
 		return true
 	}
@@ -153,27 +174,29 @@ func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays, em
 	// A hop that has just become busy has missed the start of the period.
 	isDue := period == drain.period+1 && period%stride == 0
 	drain.period = period
-	if !isDue || !l.isSaturated() {
+	drain.peakSize = max(drain.peakSize, l.size)
+	if !isDue {
+		return false
+	}
+	mayHaveForeignQueue := l.size < drain.peakSize*2/3 || drain.least.forward+drain.least.reverse > l.computeTargetDelay()
+	drain.peakSize = 0
+	if !l.isSaturated() || !mayHaveForeignQueue && period%(stride*routineDrainPeriods) != 0 {
 		return false
 	}
 	drain.isActive = true
 	drain.size = max(emptySize*3/4, l.size/4)
 	drain.endsAt = sample.answeredAt.Add(max(roundTrip, minDrainDuration))
+	drain.previousLeast = drain.least
 	drain.least = delays
+	drain.sampleCount = 0
 	return true
 }
 
-// advanceRound lowers the limit if every sample of a round asks for that.
-func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool, size int) {
+// advanceRound counts the rounds without a queue, which set the pace of growth.
+func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
 	round := &l.round
 	round.isClear = round.isClear || isClear
-	round.maxSize = max(round.maxSize, size)
-	round.sampleCount++
-	duration := sample.answeredAt.Sub(round.startedAt)
-	isComplete := sample.sentAt >= round.startedAt && round.sampleCount >= minRoundSamples && duration >= minRoundDuration
-	// Behind a queue of seconds, one round trip is too long to wait.
-	isOverdue := round.sampleCount > 1 && sample.roundTrip() > maxRoundDuration+2*l.baseRoundTrip && duration > maxRoundDuration
-	if !isComplete && !isOverdue {
+	if sample.sentAt < round.startedAt || sample.answeredAt.Sub(round.startedAt) < minRoundDuration {
 		return
 	}
 	if round.isClear {
@@ -183,8 +206,24 @@ func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool, size int
 		}
 	} else {
 		l.clearRounds = 0
-		l.size = max(min(l.size, round.maxSize), l.size/4, minLimit)
 	}
 	l.saturatedRounds = max(0, l.saturatedRounds-1)
 	*round = limitRound{startedAt: sample.answeredAt}
+}
+
+// advanceReduction lowers the limit once every sample for a while has asked for that.
+func (l *inFlightLimit) advanceReduction(sample *delaySample, isClear bool, size int) {
+	reduction := &l.reduction
+	if isClear || reduction.sampleCount == 0 {
+		*reduction = limitReduction{startedAt: sample.answeredAt}
+		if isClear {
+			return
+		}
+	}
+	reduction.maxSize = max(reduction.maxSize, size)
+	reduction.sampleCount++
+	if reduction.sampleCount >= minReductionSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip) {
+		l.size = max(min(l.size, reduction.maxSize), l.size/4, minLimit)
+		*reduction = limitReduction{}
+	}
 }

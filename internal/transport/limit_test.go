@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -187,6 +188,22 @@ func TestLimitFollowsTheLine(t *testing.T) {
 		// A longer route looks like a queue that no drain removes.
 		load.line.forward.set(30e6, 40*time.Millisecond)
 		load.check(3*time.Second, 2*time.Second, 24e6, 40*time.Millisecond)
+	})
+}
+
+// Wi-Fi and a busy processor delay packets without any queue that the hop could shorten.
+func TestStallsAreNotAQueue(t *testing.T) {
+	runVirtual(t, func(t *testing.T) {
+		stalling := newLine(20e6, 20*time.Millisecond)
+		for index, direction := range []*bottleneck{&stalling.forward, &stalling.reverse} {
+			direction.stalls = rand.New(rand.NewPCG(1, uint64(index)))
+			direction.stallEnd = time.Now()
+		}
+		load := newLineLoad(t, stalling)
+		near, _ := load.addHop()
+		load.saturate(near, 4)
+		load.sendSparse(near)
+		load.check(2*time.Second, 10*time.Second, 16e6, 100*time.Millisecond)
 	})
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -33,6 +34,9 @@ type bottleneck struct {
 	delay         time.Duration
 	// freeAt is when the last packet leaves the FIFO.
 	freeAt time.Time
+	// stalls, if set, draws the times in which the receiver is not running. The next one is from stallStart to stallEnd.
+	stalls               *rand.Rand
+	stallStart, stallEnd time.Time
 }
 
 // schedule returns when a packet of size bytes that is sent now arrives.
@@ -43,7 +47,15 @@ func (b *bottleneck) schedule(size int) time.Time {
 		b.freeAt = now
 	}
 	b.freeAt = b.freeAt.Add(time.Duration(float64(size+packetOverhead) * 8 / b.bitsPerSecond * float64(time.Second)))
-	return b.freeAt.Add(b.delay)
+	arrivesAt := b.freeAt.Add(b.delay)
+	for b.stalls != nil && !arrivesAt.Before(b.stallEnd) {
+		b.stallStart = b.stallEnd.Add(time.Duration(b.stalls.ExpFloat64() * float64(100*time.Millisecond)))
+		b.stallEnd = b.stallStart.Add(time.Duration(b.stalls.ExpFloat64() * float64(25*time.Millisecond)))
+	}
+	if b.stalls != nil && arrivesAt.After(b.stallStart) {
+		return b.stallEnd
+	}
+	return arrivesAt
 }
 
 func (b *bottleneck) set(bitsPerSecond float64, delay time.Duration) {

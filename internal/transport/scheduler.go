@@ -13,6 +13,10 @@ const (
 	frameOverhead = 256
 	// minMarkDelay is the least wait after which a frame gets FlagMarked.
 	minMarkDelay = 25 * time.Millisecond
+	// A circuit's frames are marked once they have waited too long for standingDuration,
+	// so that a stall of the line marks nothing, or at once after more than any stall.
+	standingDuration = 100 * time.Millisecond
+	maxStallDuration = 400 * time.Millisecond
 	// staleFactor times the wait that marks a frame is the wait that drops a datagram.
 	staleFactor = 4
 	// maxRemainderSize is the most that a fragment grows to complete its frame.
@@ -217,7 +221,8 @@ func (s *scheduler) dequeue(output **buffer, budget sendBudget, now clock.Instan
 			s.removeHead(leaf)
 			continue
 		}
-		if !frame.isReliable && leaf.key.class == classData && !isSparse && wait > budget.markDelay {
+		isStanding := leaf.recordWait(wait, budget.markDelay, now)
+		if isStanding && !frame.isReliable && leaf.key.class == classData {
 			frame.flags |= protocol.FlagMarked
 		}
 		if isSparse {
@@ -229,6 +234,19 @@ func (s *scheduler) dequeue(output **buffer, budget sendBudget, now clock.Instan
 		return s.appendFragment(output, leaf, budget.fragmentSize)
 	}
 	return 0
+}
+
+// recordWait reports whether the queue of the circuit n is a standing one, given the wait of its next frame.
+func (n *node) recordWait(wait, markDelay time.Duration, now clock.Instant) (isStanding bool) {
+	if wait <= markDelay {
+		n.isAboveMarkDelay = false
+		return false
+	}
+	if !n.isAboveMarkDelay {
+		n.isAboveMarkDelay = true
+		n.aboveSince = now
+	}
+	return now.Sub(n.aboveSince) >= max(standingDuration, markDelay) || wait > markDelay+maxStallDuration
 }
 
 // acquireLane gives the first frame of leaf a lane and returns leaf, or else

@@ -161,9 +161,9 @@ func TestStandingQueueMarksDataAndDropsDatagrams(t *testing.T) {
 		wait     time.Duration
 		expected []completedFrame
 	}{
-		{0, 4096, minMarkDelay, []completedFrame{{bulk, 0}}},
-		{0, 4096, minMarkDelay + 1, []completedFrame{{bulk, protocol.FlagMarked}}},
-		{0, 100, time.Second, []completedFrame{{bulk, 0}}},
+		{0, 4096, minMarkDelay + maxStallDuration, []completedFrame{{bulk, 0}}},
+		{0, 4096, minMarkDelay + maxStallDuration + 1, []completedFrame{{bulk, protocol.FlagMarked}}},
+		{0, 100, time.Second, []completedFrame{{bulk, protocol.FlagMarked}}},
 		{protocol.FlagUrgent, 4096, time.Second, []completedFrame{{bulk, protocol.FlagUrgent}}},
 		{protocol.FlagDatagram, 100, staleFactor * minMarkDelay, []completedFrame{{bulk, protocol.FlagDatagram}}},
 		{protocol.FlagDatagram, 100, staleFactor*minMarkDelay + 1, nil},
@@ -174,6 +174,21 @@ func TestStandingQueueMarksDataAndDropsDatagrams(t *testing.T) {
 		s.run(1 << 20)
 		if !slices.Equal(s.completed, testCase.expected) {
 			t.Errorf("%+v: sent %+v", testCase, s.completed)
+		}
+	}
+}
+
+func TestOnlyAQueueThatPersistsIsMarked(t *testing.T) {
+	s := newTestScheduler()
+	s.add(protocol.Flow{}, 0, testQuantum, 1)
+	s.add(protocol.Flow{}, 0, maxSparseSize+1, 3)
+	s.run(1)
+	s.completed = nil
+	for index, step := range []time.Duration{minMarkDelay + 1, standingDuration - 1, 1} {
+		s.now = s.now.Add(step)
+		s.run(maxSparseSize)
+		if isMarked := s.completed[index].flags == protocol.FlagMarked; isMarked != (index == 2) {
+			t.Errorf("frame %d: is_marked=%t at %s", index, isMarked, time.Duration(s.now))
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package transport
 
-import "github.com/wirrin-logistics/holdfast/internal/protocol"
+import (
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+)
 
 // tierCount is the number of priorities among the children of one node.
 const tierCount = 3
@@ -84,6 +87,9 @@ type node struct {
 
 	// head and tail are the queue of a node at levelCircuit.
 	head, tail *queuedFrame
+	// isAboveMarkDelay says that every frame since aboveSince has waited longer than sendBudget.markDelay.
+	isAboveMarkDelay bool
+	aboveSince       clock.Instant
 	// isOverQuota says that a frame of this circuit was dropped.
 	isOverQuota bool
 }

@@ -85,7 +85,8 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 		return false
 	}
 	if w.limit.isSaturated() {
-		share := float64(w.sent-w.intervalStart) / (pacingGain * float64(w.limit.get(now)))
+		gain := pacingGain + 1/float64(int(1)<<(doublingRounds-w.limit.clearRounds))
+		share := float64(w.sent-w.intervalStart) / (gain * float64(w.limit.get(now)))
 		w.pacedUntil = max(w.pacedUntil, now.Add(-maxPacingCredit)).Add(time.Duration(share * float64(w.limit.computeExpectedRoundTrip())))
 	}
 	w.intervalStart = w.sent
