@@ -8,27 +8,33 @@ import (
 
 const (
 	initialCongestionWindow = 16 << 10
-	// A segment holds a quarter of the congestion window, within these bounds.
-	minSegmentSize = 4 << 10
+	// A segment holds a quarter of the congestion window, within these bounds. The
+	// headers of a smaller one would take over 1.3% of a slow line.
+	minSegmentSize = 8 << 10
 	maxSegmentSize = 32 << 10
-	// minCongestionWindow allows one segment in 16 round trips.
-	minCongestionWindow = minSegmentSize / 16
 	// toleratedQueueDelay is the queueing that a mark does not try to remove at once.
 	toleratedQueueDelay = 25 * time.Millisecond
+	// avoidanceWindows is how many windows are sent at a slow growth after a reduction.
+	// If none of them is marked, the queue was a passing one.
+	avoidanceWindows = 4
+	// maxPause bounds the wait between an acknowledgment and the next segment.
+	maxPause = 2 * time.Second
 )
 
 // congestion limits a sender's bytes in flight. Only a mark or a loss lowers
-// the limit. Below one segment, it spaces segments out in time instead.
+// the limit. At one segment, a mark turns time in the queue into a pause instead.
 type congestion struct {
 	// sendAt is the earliest time of the next segment.
 	sendAt clock.Instant
 	// reducedUntil is the offset whose acknowledgment shows the effect of the last reduction.
 	reducedUntil uint64
-	// roundTrip is the last sample, which follows a queue faster than the mean does.
-	roundTrip time.Duration
-	window    int32
-	// isAvoiding is false until the first reduction. Until then the window doubles in each round trip.
-	isAvoiding bool
+	// queueDelay is the excess of the last round trip over the least one.
+	queueDelay time.Duration
+	// pause follows each full segment's acknowledgment. It is 0 unless window is minSegmentSize.
+	pause  time.Duration
+	window int32
+	// avoidedSize is how many more bytes must be acknowledged before the window again doubles in each round trip.
+	avoidedSize int32
 	// markCount is the last Segment.MarkCount.
 	markCount uint8
 }
@@ -42,43 +48,57 @@ func (c *congestion) computeSegmentSize() int {
 	return min(max(int(c.window)/4, minSegmentSize), maxSegmentSize)
 }
 
-func (c *congestion) recordSegment(now clock.Instant, size int) {
-	if c.window < minSegmentSize {
-		c.sendAt = now.Add(min(c.roundTrip*time.Duration(size)/time.Duration(c.window), maxIdleProbeInterval))
+// startPause delays the next segment after the acknowledgment of ackedSize bytes.
+func (c *congestion) startPause(now clock.Instant, ackedSize int) {
+	if c.pause > 0 {
+		c.sendAt = now.Add(c.pause * time.Duration(min(ackedSize, minSegmentSize)) / minSegmentSize)
 	}
 }
 
-// grow applies the acknowledgment of ackedSize of flightSize bytes.
+// grow applies an acknowledgment without a mark, of ackedSize of flightSize bytes.
 func (c *congestion) grow(ackedSize, flightSize int) {
 	window := int(c.window)
 	switch {
+	case c.pause > 0 && c.queueDelay < toleratedQueueDelay/2:
+		c.pause = max(0, c.pause-c.pause/4-time.Millisecond)
+	case c.pause > 0:
+		c.pause = max(0, c.pause-c.pause/16-time.Millisecond)
 	case flightSize < window/2:
-	case !c.isAvoiding:
+	case c.avoidedSize <= 0:
 		window += ackedSize
-	case window < minSegmentSize:
-		window += window / 8
 	default:
+		c.avoidedSize -= int32(ackedSize)
 		window += ackedSize/16 + minSegmentSize/8*min(ackedSize, window)/window
 	}
 	c.window = int32(min(window, maxBufferSize))
 }
 
-// computeMarkFactor returns the reduction for a mark: deeper for a longer queue.
-func (c *congestion) computeMarkFactor(minRoundTrip time.Duration) float64 {
-	return min(max(float64(minRoundTrip+toleratedQueueDelay)/float64(max(c.roundTrip, 1)), 0.25), 0.85)
+// beginReduction reports whether the last reduction has taken effect, and if so records another.
+func (c *congestion) beginReduction(acked, next uint64) bool {
+	if acked < c.reducedUntil {
+		return false
+	}
+	c.avoidedSize = avoidanceWindows * c.window
+	c.reducedUntil = next + 1
+	return true
 }
 
-// reduce multiplies the window by factor, at most once in a round trip.
-func (c *congestion) reduce(factor float64, acked, next uint64) {
-	if acked < c.reducedUntil {
+// applyMark slows the sender down, at most once in a round trip, and more for a longer queue.
+func (c *congestion) applyMark(minRoundTrip time.Duration, acked, next uint64) {
+	if !c.beginReduction(acked, next) {
 		return
 	}
-	// Below one segment a sender pauses, which is right only if one segment at a time is still too much.
-	var floor int32 = minCongestionWindow
-	if c.window > minSegmentSize {
-		floor = minSegmentSize
+	if c.window == minSegmentSize {
+		c.pause = min(c.pause+max(c.queueDelay-toleratedQueueDelay, toleratedQueueDelay)/2, maxPause)
+		return
 	}
-	c.window = max(int32(float64(c.window)*factor), floor)
-	c.isAvoiding = true
-	c.reducedUntil = next + 1
+	factor := float64(minRoundTrip+toleratedQueueDelay) / float64(max(minRoundTrip+c.queueDelay, 1))
+	c.window = max(int32(float64(c.window)*min(max(factor, 0.5), 0.85)), minSegmentSize)
+}
+
+// applyLoss halves the window, at most once in a round trip.
+func (c *congestion) applyLoss(acked, next uint64) {
+	if c.beginReduction(acked, next) {
+		c.window = max(c.window/2, minSegmentSize)
+	}
 }

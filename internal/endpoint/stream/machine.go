@@ -197,10 +197,11 @@ func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool
 		return fmt.Errorf("%w: ack=%d sent=%d, echo=%d counter=%d", ErrProtocol, incoming.Ack, sender.highest, incoming.Echo, m.counter)
 	}
 	isMarked := isNewest && incoming.MarkCount != sender.congestion.markCount
-	if incoming.Ack > sender.acked {
+	ackedSize := int(incoming.Ack - min(incoming.Ack, sender.acked))
+	if ackedSize > 0 {
 		if sender.timedOffset != 0 && incoming.Ack >= sender.timedOffset {
 			sender.timedOffset = 0
-			sender.congestion.roundTrip = now.Sub(sender.timedAt)
+			sender.congestion.queueDelay = max(0, now.Sub(sender.timedAt)-m.latency.Minimum())
 			// During a probe or an open, the acknowledgment may answer a later copy.
 			if m.recovery.probe == 0 && m.link == linkAttached {
 				m.latency.Observe(now.Sub(sender.timedAt))
@@ -208,7 +209,7 @@ func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool
 			}
 		}
 		if !isMarked {
-			sender.congestion.grow(int(incoming.Ack-sender.acked), sender.flightSize())
+			sender.congestion.grow(ackedSize, sender.flightSize())
 		}
 		sender.advanceAck(m.account, incoming.Ack)
 		m.recovery.recordProgress()
@@ -218,11 +219,14 @@ func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool
 	}
 	if isMarked {
 		sender.congestion.markCount = incoming.MarkCount
-		sender.congestion.reduce(sender.congestion.computeMarkFactor(m.latency.Minimum()), sender.acked, sender.next)
+		sender.congestion.applyMark(m.latency.Minimum(), sender.acked, sender.next)
+	}
+	if ackedSize > 0 {
+		sender.congestion.startPause(now, ackedSize)
 	}
 	isLossReported := incoming.Has(FlagGap) && incoming.GapRound == sender.round && incoming.Ack == sender.acked
 	if isLossReported && sender.flightSize() > 0 {
-		sender.congestion.reduce(0.5, sender.acked, sender.next)
+		sender.congestion.applyLoss(sender.acked, sender.next)
 		sender.rewind()
 		m.recovery.recordProgress()
 	}
@@ -270,7 +274,6 @@ func (m *Machine) sendPending(now clock.Instant) {
 			m.recovery.recordProgress()
 		}
 		sender.takeSegment(now, &outgoing, sender.congestion.computeSegmentSize())
-		sender.congestion.recordSegment(now, outgoing.sourceSize)
 		m.transmit(now, m.route, 0, outgoing)
 	}
 	if now >= m.receiver.ackAt {

@@ -192,7 +192,8 @@ func (m *Machine) probeRoutes(now clock.Instant) {
 	increment(&r.pingCount)
 	if alternate := m.routes.Select(m.route, int(r.timeoutCount-1)); alternate != m.route {
 		// Data is repeated until the current route first answers. From then on it is known to be queued.
-		if m.sender.flightSize() > 0 && !m.isStopped && r.timeoutCount == r.unansweredCount {
+		isQueued := r.timeoutCount != r.unansweredCount || m.routes[m.route].provenAt > r.armedAt
+		if m.sender.flightSize() > 0 && !m.isStopped && !isQueued {
 			m.sendRepair(now, alternate, FlagPing)
 		} else {
 			m.transmit(now, alternate, protocol.FlagRepair|protocol.FlagUrgent, Segment{Flags: FlagPing})

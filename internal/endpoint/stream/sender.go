@@ -3,8 +3,9 @@ package stream
 import "github.com/wirrin-logistics/holdfast/internal/clock"
 
 const (
-	// sendBacklog is how much a writer may queue beyond the congestion window.
-	sendBacklog = 128 << 10
+	// maxSendBacklog bounds what a writer may queue beyond the congestion window. A slow stream
+	// queues less, so that thousands of them leave each other enough of the budget for whole segments.
+	maxSendBacklog = 128 << 10
 	// The sender asks for an acknowledgment after each quarter of its window, within these bounds.
 	minAckInterval = 16 << 10
 	maxAckInterval = 256 << 10
@@ -54,7 +55,8 @@ func (s *sender) canSend() bool {
 }
 
 func (s *sender) countFreeBytes(account *Account) int {
-	return max(0, min(int(s.congestion.window)+sendBacklog, account.computeBufferLimit())-s.buffer.size())
+	window := max(int(s.congestion.window), minSegmentSize)
+	return max(0, min(window+min(2*window, maxSendBacklog), account.computeBufferLimit())-s.buffer.size())
 }
 
 func (s *sender) push(account *Account, data []byte) {
