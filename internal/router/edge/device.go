@@ -21,7 +21,8 @@ const (
 	// maxRequestSize bounds what a device can make a router hold and relay, apart from a token.
 	maxRequestSize = 4 << 10
 	// maxMessageSize has room for a session token or an ID token.
-	maxMessageSize = maxRequestSize + token.MaxSessionSize
+	maxMessageSize      = maxRequestSize + token.MaxSessionSize
+	maxHeldResolveCount = 256
 )
 
 // Device is one device's connection.
@@ -37,6 +38,9 @@ type Device struct {
 	host *egress.Host
 	// pendingBinds holds the recent binds, so that an answer that follows an unbind binds nothing.
 	pendingBinds map[uint64]*pendingBind
+	// loginCount is the number of unanswered logins, for which heldResolves wait.
+	loginCount   int
+	heldResolves []*wirev1.DeviceMessage
 
 	// The next three fields are from the device's pings.
 	keepalive  time.Duration
@@ -108,13 +112,7 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage)
 	case *wirev1.DeviceMessage_Present:
 		d.server.ingress.Present(now, d.client, body.Present.GetToken())
 	case *wirev1.DeviceMessage_Resolve:
-		d.server.ingress.Resolve(now, d.client, body.Resolve, func(offer *wirev1.Offer, failure *apiv1.Error) {
-			if failure != nil {
-				d.replyError(requestID, failure)
-			} else {
-				d.reply(requestID, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Offer{Offer: offer}})
-			}
-		})
+		d.handleResolve(now, message)
 	case *wirev1.DeviceMessage_Close:
 		d.server.ingress.CloseChannel(now, d.client, body.Close)
 	case *wirev1.DeviceMessage_Unbind:
@@ -133,6 +131,35 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage)
 		d.relayPath(now, requestID, body.Path)
 	default:
 		d.replyError(requestID, apierror.ToProto(apierror.New(apierror.InvalidArgument, "this router does not know the request's type")))
+	}
+}
+
+// handleResolve holds a Resolve that follows the login which will give the connection its session.
+func (d *Device) handleResolve(now clock.Instant, message *wirev1.DeviceMessage) {
+	if d.loginCount > 0 && len(d.heldResolves) < maxHeldResolveCount && d.client.SessionExpiryMs() <= d.server.pool.ClusterTimeMs() {
+		d.heldResolves = append(d.heldResolves, message)
+		return
+	}
+	d.server.ingress.Resolve(now, d.client, message.GetResolve(), func(offer *wirev1.Offer, failure *apiv1.Error) {
+		if failure != nil {
+			d.replyError(message.RequestId, failure)
+		} else {
+			d.reply(message.RequestId, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Offer{Offer: offer}})
+		}
+	})
+}
+
+// finishLogin answers the held resolves, with the login's error if it has one.
+func (d *Device) finishLogin(now clock.Instant, failure *apiv1.Error) {
+	held := d.heldResolves
+	d.heldResolves = nil
+	d.loginCount--
+	for _, message := range held {
+		if failure != nil {
+			d.replyError(message.RequestId, failure)
+		} else {
+			d.handleResolve(now, message)
+		}
 	}
 }
 

@@ -29,27 +29,35 @@ func (d *Device) spendRequest(now clock.Instant) *apiv1.Error {
 }
 
 // relay sends the call's request to a controller, and answers the device with the error or with the result of convert.
+// It then calls call.Finish, if that is set and the device is still connected.
 func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Call, convert func(clock.Instant, *wirev1.ControllerMessage) *wirev1.EdgeMessage) {
-	if refusal := d.spendRequest(now); refusal != nil {
-		d.replyError(requestID, refusal)
-		return
-	}
+	finish := call.Finish
 	call.Device = d.identity
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
-		switch failure := reply.GetError(); {
-		case d.isRemoved:
-		case failure != nil:
+		if d.isRemoved {
+			return
+		}
+		if failure := reply.GetError(); failure != nil {
 			d.replyError(requestID, failure)
-		default:
+		} else {
 			d.reply(requestID, convert(now, reply))
 		}
+		if finish != nil {
+			finish(now, reply)
+		}
 	}
-	d.server.pool.Call(now, call)
+	if refusal := d.spendRequest(now); refusal != nil {
+		call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
+	} else {
+		d.server.pool.Call(now, call)
+	}
 }
 
 func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1.LoginRequest) {
 	request.Device = d.identity
 	call := controllers.Call{Need: controllers.NeedLogin, MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: request}}}
+	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) { d.finishLogin(now, reply.GetError()) }
+	d.loginCount++
 	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
 		login := reply.GetLogin()
 		if login != nil {

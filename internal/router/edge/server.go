@@ -60,6 +60,8 @@ type Server struct {
 	unreported ordered.Map[uint64, *Device]
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
+	// hadController is whether a controller was available at the last check for an announcement.
+	hadController bool
 	// sweptAt is when silent connections were last looked for.
 	sweptAt clock.Instant
 }
@@ -145,10 +147,15 @@ func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
 	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}
 }
 
-// Announce tells every device of the first beacon and of draining, and those that watch of a new view index.
+// Announce tells every device of the first beacon, of a controller's return and of draining, and those that watch of a new view index.
 func (s *Server) Announce() {
 	welcome := s.newWelcome()
-	concernsAll := welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil
+	// A device does not start to use a router that it believes to have no controller.
+	hasGainedController := welcome.HasController && !s.hadController
+	s.hadController = welcome.HasController
+	concernsAll := hasGainedController || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
+		welcome.HasController && !s.announced.HasController
+	s.announced.HasController = welcome.HasController
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
 		return
 	}
