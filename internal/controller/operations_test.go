@@ -114,7 +114,11 @@ func TestRuntimeStateWithoutQuorum(t *testing.T) {
 		t.Errorf("explanation = %v", explanation)
 	}
 	dialEcho(t, c.openSDK(scanner))
-	circuits := must(c.admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{})).Circuits
+	var circuits []*apiv1.CircuitStatus
+	waitUntil(t, "the ingress has reported the circuit", func() bool {
+		circuits = must(c.admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{})).Circuits
+		return len(circuits) > 0
+	})
 	if len(circuits) != 1 || circuits[0].Owner != "c3" || circuits[0].Service != "echo" || !slices.Equal(circuits[0].Path, []string{"edge"}) {
 		t.Errorf("circuits = %v", circuits)
 	}

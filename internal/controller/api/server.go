@@ -45,6 +45,7 @@ type Server struct {
 	ObserveRequest func(procedure string, err error, duration time.Duration)
 
 	admission admission
+	pendingHandlers
 }
 
 // NewHandler returns the routes of the TLS listener. Each request's context

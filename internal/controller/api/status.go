@@ -64,7 +64,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		status.Members = append(status.Members, described)
 	}
 	status.ProviderWarnings = s.ListProviderWarnings()
-	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), status.ProviderWarnings)
+	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.Gateway.ListWarnings(), status.ProviderWarnings)
 	return status
 }
 

@@ -36,6 +36,10 @@ func NewHandler(service apiv1connect.ConsoleServiceHandler, getStatus func(conte
 	mux.Handle("GET "+Path+"data/history", newDataHandler(service.GetHistory))
 	mux.Handle("GET "+Path+"data/network", newDataHandler(service.GetNetwork))
 	mux.Handle("GET "+Path+"data/search", newDataHandler(service.Search))
+	mux.Handle("GET "+Path+"data/identity", newDataHandler(service.DescribeIdentity))
+	mux.Handle("GET "+Path+"data/service", newDataHandler(service.DescribeService))
+	mux.Handle("GET "+Path+"data/router", newDataHandler(service.DescribeRouter))
+	mux.Handle("GET "+Path+"data/events", newDataHandler(service.ListEvents))
 	mux.HandleFunc("GET "+Path+"{$}", serveFile)
 	mux.HandleFunc("GET "+Path+"{file}", serveFile)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -93,6 +97,8 @@ func selectHTTPStatus(code apierror.Code) int {
 		return http.StatusUnauthorized
 	case apierror.PermissionDenied:
 		return http.StatusForbidden
+	case apierror.NotFound:
+		return http.StatusNotFound
 	default:
 		return http.StatusServiceUnavailable
 	}

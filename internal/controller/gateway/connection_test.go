@@ -187,8 +187,8 @@ func TestDuplicateRouterIsRefusedAndNamed(t *testing.T) {
 		return true
 	})
 	original.synchronize()
-	if status := f.gateway.ListRouters()[0]; status.Incarnation != ingressID*incarnationMultiplier || status.DuplicateAddress == "" {
-		t.Errorf("status = %+v, expected the original and the address of the duplicate", status)
+	if status := f.gateway.ListRouters()[0]; status.Incarnation != ingressID*incarnationMultiplier || len(f.gateway.ListWarnings()) != 1 {
+		t.Errorf("status = %+v, warnings = %q, expected the original and one warning", status, f.gateway.ListWarnings())
 	}
 	original.answersWitness.Store(false)
 	f.openConnection(f.routerKeys[ingressID], 6).synchronize()

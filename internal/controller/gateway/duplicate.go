@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -63,15 +65,17 @@ func (g *Gateway) findConnection(id ids.Router) *connection {
 	return router.conn
 }
 
-// ListRouters returns the presence of each committed router, sorted by ID.
-func (g *Gateway) ListRouters() []routing.RouterStatus {
-	routers, now := g.network.ListRouters(), clock.ReadProcessClock()
+// ListWarnings names each router of which a duplicate was recently refused.
+func (g *Gateway) ListWarnings() (warnings []string) {
+	snapshot, now := g.store.Current(), clock.ReadProcessClock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for i := range routers {
-		if known, found := g.duplicates[routers[i].ID]; found && now.Sub(known.refusedAt) < duplicateRetention {
-			routers[i].DuplicateAddress = known.address
+	for id, known := range g.duplicates {
+		if now.Sub(known.refusedAt) < duplicateRetention {
+			warnings = append(warnings, fmt.Sprintf("router %q has a duplicate: a second process with the same key and address %q is refused; enroll it as a router of its own",
+				snapshot.Router(id).GetName(), known.address))
 		}
 	}
-	return routers
+	slices.Sort(warnings)
+	return warnings
 }

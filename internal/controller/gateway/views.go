@@ -15,6 +15,9 @@ import (
 // maxExplainedRouterCount bounds the ingresses from which ExplainRoute looks for a path.
 const maxExplainedRouterCount = 64
 
+// ListRouters returns the presence of each committed router, sorted by ID.
+func (g *Gateway) ListRouters() []routing.RouterStatus { return g.network.ListRouters() }
+
 // ListLinks returns the planned links and the reported ones.
 func (g *Gateway) ListLinks() []routing.LinkStatus {
 	return g.network.ListLinks(g.readPlan(g.store.Current()))

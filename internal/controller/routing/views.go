@@ -22,8 +22,6 @@ type RouterStatus struct {
 	Incarnation  ids.Incarnation
 	CircuitCount uint32
 	DeviceCount  uint32
-	// DuplicateAddress is where a second process with the router's key was recently refused. The gateway sets it.
-	DuplicateAddress string
 }
 
 // LinkStatus describes a link that is planned or reported. From is the end that dials a planned link.
