@@ -14,7 +14,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -65,9 +66,9 @@ func (c *cluster) connectRelayChain() (source, destination net.Conn) {
 	requireNoError(c, err)
 	defer listener.Close()
 	accepted := make(chan *tls.Conn)
-	go wire.ServeTLS(listener, credentials.ServerTLS(wire.ProtocolLink), func(conn *tls.Conn) { accepted <- conn })
+	go transport.ServeTLS(listener, credentials.ServerTLS(protocol.Link), func(conn *tls.Conn) { accepted <- conn })
 	for range 4 {
-		dialed, err := wire.DialTLS(c.newContext(), wire.TCP{}, listener.Addr().String(), credentials.ClientTLS(wire.ProtocolLink, pki.RoleRouter))
+		dialed, err := transport.DialTLS(c.newContext(), transport.TCP{}, listener.Addr().String(), credentials.ClientTLS(protocol.Link, pki.RoleRouter))
 		requireNoError(c, err)
 		if source == nil {
 			source = dialed

@@ -124,7 +124,7 @@ func TestImportsNoServerCode(t *testing.T) {
 	t.Parallel()
 	output, err := exec.Command("go", "list", "-deps", ".").Output()
 	requireNoError(t, err)
-	if !strings.Contains(string(output), "internal/stream") {
+	if !strings.Contains(string(output), "internal/endpoint") {
 		t.Fatalf("unexpected output of go list: %s", output)
 	}
 	for _, forbidden := range []string{"go.etcd.io/", "cockroachdb/", "prometheus/", "internal/controller", "internal/router", "internal/sim"} {

@@ -24,7 +24,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
-	"github.com/wirrin-logistics/holdfast/internal/wire"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -55,7 +55,7 @@ type node struct {
 	id      faultnet.NodeID
 	key     ed25519.PrivateKey
 	address string
-	network wire.Network
+	network transport.Network
 	router  *router.Router
 }
 
@@ -141,9 +141,9 @@ func startCluster(t testing.TB, options clusterOptions) *cluster {
 }
 
 // newNetwork replaces the node's network, as a restart does.
-func (c *cluster) newNetwork(name string) wire.Network {
+func (c *cluster) newNetwork(name string) transport.Network {
 	node := c.nodes[name]
-	node.network = wire.TCP{}
+	node.network = transport.TCP{}
 	if c.fabric != nil {
 		node.network = c.fabric.NewNetwork(node.id)
 	}

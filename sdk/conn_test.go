@@ -102,11 +102,20 @@ func TestDialErrors(t *testing.T) {
 	_, err = c.newClient("host", sdk.WithRouters("edge-9")).Listen(c.newContext(), "echo")
 	expectError("unknown router", err, sdk.ErrNotFound)
 
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_, err = device.Dial(ctx, "echo")
+	_, err = device.Dial(c.newContext(), "echo")
 	expectError("no host", err, sdk.ErrNoTerminator)
-	expectError("no host", err, context.DeadlineExceeded)
+	if errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("no host: error=%v, expected it before the deadline", err)
+	}
+
+	// A service that has just lost its host is worth waiting for.
+	requireNoError(t, c.listen("host").Close())
+	c.waitUntil("a dial waits for its deadline", func() bool {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_, err = device.Dial(ctx, "echo")
+		return errors.Is(err, sdk.ErrNoTerminator) && errors.Is(err, context.DeadlineExceeded)
+	})
 
 	dialed := make(chan error)
 	go func() {

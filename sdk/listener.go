@@ -95,6 +95,12 @@ func (l *Listener) Routers() (names []string) {
 	return names
 }
 
+// StreamCount returns the number of the listener's connections that have not ended.
+func (l *Listener) StreamCount() (count int) {
+	l.client.Run(func(clock.Instant, *device.Machine) { count = l.listener.StreamCount() })
+	return count
+}
+
 // Service returns the service's name and its present Addresses and Ports, as a controller has signed them.
 func (l *Listener) Service() Service {
 	var addresses, ports []string

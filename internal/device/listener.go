@@ -143,6 +143,9 @@ func (l *Listener) Routers() []string {
 	return names
 }
 
+// StreamCount returns the number of streams that have not ended.
+func (l *Listener) StreamCount() int { return l.endpoint.StreamCount() }
+
 // Destinations returns the service's addresses and ports, as a controller has signed them.
 func (l *Listener) Destinations() (addresses, ports []string) { return l.addresses, l.ports }
 
