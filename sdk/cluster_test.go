@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/client"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
@@ -214,7 +214,7 @@ func (c *cluster) newContext() context.Context {
 
 func (c *cluster) apply(transaction *apiv1.Transaction) (index uint64) {
 	c.Helper()
-	admin, err := client.New(c.plan.Admin, client.Options{Network: c.newNetwork("admin")})
+	admin, err := apiclient.New(c.plan.Admin, apiclient.Options{Network: c.newNetwork("admin")})
 	requireNoError(c, err)
 	defer admin.Close()
 	response, err := admin.Apply(c.newContext(), &apiv1.ApplyRequest{Transaction: transaction})

@@ -122,8 +122,10 @@ func TestDialErrors(t *testing.T) {
 		_, err := device.DialEarly(c.newContext(), "echo", make([]byte, sdk.MaxEarlyDataSize))
 		dialed <- err
 	}()
-	accepted, err := c.listen("host").Accept()
-	requireNoError(t, errors.Join(err, <-dialed))
+	listener := c.listen("host")
+	requireNoError(t, <-dialed)
+	accepted, err := listener.Accept()
+	requireNoError(t, err)
 	c.expectData(accepted, string(make([]byte, sdk.MaxEarlyDataSize)))
 }
 
