@@ -18,10 +18,10 @@ func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, u
 	} else if err != nil && ctx.Err() == nil {
 		logger.Warn("login failed", "error", err)
 	}
-	for view := range watchServices(ctx, overlay) {
+	for view := range overlay.WatchServices(ctx) {
 		services := make([]address.Service, len(view.Services))
 		for index, service := range view.Services {
-			ranges, err := address.ParseRanges(getRanges(service))
+			ranges, err := address.ParseRanges(service.Addresses, service.Ports)
 			if err != nil {
 				logger.Warn("ignoring the service's addresses and ports", "service", service.Name, "error", err)
 			}

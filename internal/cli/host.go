@@ -186,7 +186,10 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance s
 	for _, options := range backends {
 		// listener is the service's latest. It is set before a connection is accepted.
 		var listener atomic.Pointer[sdk.Listener]
-		options.GetRanges = func() (addresses, ports []string) { return getListenerRanges(listener.Load()) }
+		options.GetRanges = func() (addresses, ports []string) {
+			service := listener.Load().Service()
+			return service.Addresses, service.Ports
+		}
 		backend, err := relay.NewBackend(options)
 		if err != nil {
 			return nil, err
@@ -199,7 +202,7 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance s
 			services[index].Streams = backend
 		default:
 			listen := func(ctx context.Context) (tunnel.Listener, error) {
-				bound, err := listenManually(ctx, overlay, options.Service, instance)
+				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams())
 				if err != nil {
 					return nil, err
 				}

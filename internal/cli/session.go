@@ -81,8 +81,8 @@ func (a *application) newServicesCommand() *cobra.Command {
 			}
 			defer a.refreshControllers(ctx, api)
 			return a.printListing(newListing(response.Index, response.Services, func(service *apiv1.DialableService) []any {
-				return []any{service.Name, service.Attributes}
-			}), "NAME ATTRIBUTES")
+				return []any{service.Name, service.Attributes, service.Addresses, service.Ports}
+			}), "NAME ATTRIBUTES ADDRESSES PORTS")
 		}),
 	}
 	addLinearizableFlag(command, &request.Linearizable)
