@@ -42,6 +42,7 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			member.Reachable, member.Ready, member.Index, member.Lease = true, own.Ready, own.Index, own.Lease
 			member.RouterCount, member.CircuitCount = own.RouterCount, own.CircuitCount
 			member.Suspension = own.Suspension
+			member.Version = own.Version
 		}
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 		for _, warning := range view.ProviderWarnings {
@@ -156,47 +157,6 @@ func receiveBackup(ctx context.Context, e *endpoint, request *apiv1.BackupReques
 		}
 	}
 	return describeCallError(errors.Join(stream.Err(), stream.Close()))
-}
-
-// WatchAudit calls handle, serially, with the events of every controller that is
-// reachable now. It returns when ctx ends, handle fails or all streams have ended.
-func (c *Client) WatchAudit(ctx context.Context, handle func(*apiv1.AuditEvent) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	events, ends := make(chan *apiv1.AuditEvent), make(chan error, len(c.pool.endpoints))
-	for _, e := range c.pool.endpoints {
-		go func() { ends <- receiveAuditEvents(ctx, e, events) }()
-	}
-	var failures []error
-	for len(failures) < len(c.pool.endpoints) {
-		select {
-		case event := <-events:
-			if err := handle(event); err != nil {
-				return err
-			}
-		case err := <-ends:
-			failures = append(failures, err)
-		}
-	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return selectFailure(failures)
-}
-
-func receiveAuditEvents(ctx context.Context, e *endpoint, events chan<- *apiv1.AuditEvent) error {
-	stream, err := e.cluster.WatchAudit(ctx, &apiv1.WatchAuditRequest{})
-	if err != nil {
-		return describeCallError(err)
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		select {
-		case events <- stream.Msg():
-		case <-ctx.Done():
-		}
-	}
-	return describeCallError(cmp.Or(stream.Err(), io.EOF))
 }
 
 // newLocalClient reaches the running controller that owns dataDirectory.

@@ -91,14 +91,6 @@ func (c *Client) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnro
 	})
 }
 
-// Explain says why identity can or cannot dial service.
-func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.ExplainResponse, error) {
-	request := &apiv1.ExplainRequest{Identity: identity, Service: service, MinIndex: c.Index()}
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ExplainResponse, error) {
-		return e.config.Explain(ctx, request)
-	})
-}
-
 // Block denies identity at every controller that the client reaches, because
 // those may be unable to reach each other.
 func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error) {

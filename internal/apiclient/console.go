@@ -1,8 +1,10 @@
 package apiclient
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -21,11 +23,41 @@ func (c *Client) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 	return merged, nil
 }
 
-// GetNetwork returns one controller's summary of routers and services.
+// GetNetwork returns the summary of the reachable controller that hears the most routers.
 func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
 	request = &apiv1.GetNetworkRequest{MinIndex: max(request.MinIndex, c.Index())}
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
 		return e.console.GetNetwork(ctx, request)
+	}, func(a, b *apiv1.NetworkSummary) int {
+		return cmp.Compare(a.Connectivity.GetOnlineRouterCount(), b.Connectivity.GetOnlineRouterCount())
+	})
+}
+
+// DescribeIdentity selects an answer as Explain does.
+func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
+	request = &apiv1.DescribeIdentityRequest{Name: request.Name, Service: request.Service, MinIndex: max(request.MinIndex, c.Index())}
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
+		return e.console.DescribeIdentity(ctx, request)
+	}, func(a, b *apiv1.IdentityDescription) int { return compareExplanations(a.Explanation, b.Explanation) })
+}
+
+// DescribeService returns the answer of the reachable controller that knows the most hosts.
+func (c *Client) DescribeService(ctx context.Context, request *apiv1.DescribeServiceRequest) (*apiv1.ServiceDescription, error) {
+	request = &apiv1.DescribeServiceRequest{Name: request.Name, MinIndex: max(request.MinIndex, c.Index())}
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ServiceDescription, error) {
+		return e.console.DescribeService(ctx, request)
+	}, func(a, b *apiv1.ServiceDescription) int {
+		return cmp.Or(cmp.Compare(a.OnlineHostCount, b.OnlineHostCount), cmp.Compare(a.HostCount, b.HostCount))
+	})
+}
+
+// DescribeRouter returns the answer of the reachable controller that heard the router last.
+func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {
+	request = &apiv1.DescribeRouterRequest{Name: request.Name, After: request.After, MinIndex: max(request.MinIndex, c.Index())}
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.RouterDescription, error) {
+		return e.console.DescribeRouter(ctx, request)
+	}, func(a, b *apiv1.RouterDescription) int {
+		return cmp.Or(ordered.CompareBools(a.Status.GetConnected(), b.Status.GetConnected()), cmp.Compare(a.Status.GetLastSeenMs(), b.Status.GetLastSeenMs()))
 	})
 }
 

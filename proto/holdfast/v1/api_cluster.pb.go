@@ -370,8 +370,10 @@ type MemberStatus struct {
 	Suspension string `protobuf:"bytes,20,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// Whether the controller is deleted from the configuration, but not yet removed from Raft.
 	RemovalPending bool `protobuf:"varint,21,opt,name=removal_pending,json=removalPending,proto3" json:"removal_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The controller's release. It is set like lease.
+	Version       string `protobuf:"bytes,22,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -500,6 +502,13 @@ func (x *MemberStatus) GetRemovalPending() bool {
 		return x.RemovalPending
 	}
 	return false
+}
+
+func (x *MemberStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type TransferLeaderRequest struct {
@@ -831,12 +840,237 @@ func (*WatchAuditRequest) Descriptor() ([]byte, []int) {
 	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
+// AuditFilter selects events. One of type dropped matches any types and subject.
+type AuditFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means all.
+	Types []string `protobuf:"bytes,1,rep,name=types,proto3" json:"types,omitempty"`
+	// If set, the name of an identity, a service or a router that the event must name.
+	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// If set, the greatest age of a stored event.
+	SinceMs int64 `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// If set, only this many of the newest stored events. At most 10,000.
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditFilter) Reset() {
+	*x = AuditFilter{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditFilter) ProtoMessage() {}
+
+func (x *AuditFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditFilter.ProtoReflect.Descriptor instead.
+func (*AuditFilter) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AuditFilter) GetTypes() []string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+func (x *AuditFilter) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *AuditFilter) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *AuditFilter) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ReadAuditRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Filter *AuditFilter           `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Sends stored events first, oldest first.
+	Stored bool `protobuf:"varint,2,opt,name=stored,proto3" json:"stored,omitempty"`
+	// Then sends new events until the caller ends the stream.
+	Follow bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Omits stored events up to this sequence, so that a broken stream can resume.
+	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAuditRequest) Reset() {
+	*x = ReadAuditRequest{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAuditRequest) ProtoMessage() {}
+
+func (x *ReadAuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAuditRequest.ProtoReflect.Descriptor instead.
+func (*ReadAuditRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadAuditRequest) GetFilter() *AuditFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *ReadAuditRequest) GetStored() bool {
+	if x != nil {
+		return x.Stored
+	}
+	return false
+}
+
+func (x *ReadAuditRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *ReadAuditRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+// AuditBatch is part of a stream whose first batch has no events.
+type AuditBatch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*AuditEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// The next three are set in the first batch.
+	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	// Every controller of the cluster.
+	Members []string `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	// Cluster time up to which the controller has deleted events to bound the log, or 0.
+	DeletedUntilMs int64 `protobuf:"varint,3,opt,name=deleted_until_ms,json=deletedUntilMs,proto3" json:"deleted_until_ms,omitempty"`
+	// Set from the end of the stored events on: every event up to this sequence has been sent.
+	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditBatch) Reset() {
+	*x = AuditBatch{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditBatch) ProtoMessage() {}
+
+func (x *AuditBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditBatch.ProtoReflect.Descriptor instead.
+func (*AuditBatch) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AuditBatch) GetEvents() []*AuditEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *AuditBatch) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *AuditBatch) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *AuditBatch) GetDeletedUntilMs() int64 {
+	if x != nil {
+		return x.DeletedUntilMs
+	}
+	return 0
+}
+
+func (x *AuditBatch) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cluster time, or 0 if unknown.
 	TimeMs     int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
-	// write, enrollment, login, denial, takeover, block, recovery or dropped.
+	// circuit, write, enrollment, login, denial, takeover, revocation, block, backup, recovery or dropped.
 	Type string `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	// The identity or router that acted.
 	Actor  string `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -846,14 +1080,34 @@ type AuditEvent struct {
 	Detail    string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	Index     uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// Objects changed, circuits taken over, or events dropped before this one.
-	Count         uint64 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint64 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
+	// Increases at one controller. 0 in an event that is not stored.
+	Sequence uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The next three are set for a circuit, and as far as they apply for a login or a denial.
+	Identity string `protobuf:"bytes,11,opt,name=identity,proto3" json:"identity,omitempty"`
+	Service  string `protobuf:"bytes,12,opt,name=service,proto3" json:"service,omitempty"`
+	// The router that the identity is connected to.
+	Router string `protobuf:"bytes,13,opt,name=router,proto3" json:"router,omitempty"`
+	// The rest is set for a circuit. Its ID and phase identify the event at every controller.
+	Circuit string `protobuf:"bytes,14,opt,name=circuit,proto3" json:"circuit,omitempty"`
+	// open or end. A circuit that ends before its open is reported has only an end.
+	Phase string `protobuf:"bytes,15,opt,name=phase,proto3" json:"phase,omitempty"`
+	// The hosting identity, or the router that hosts the terminator.
+	Host          string `protobuf:"bytes,16,opt,name=host,proto3" json:"host,omitempty"`
+	SourceAddress string `protobuf:"bytes,17,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	// The next four are set at the end. Bytes count from the identity's side, with encryption overhead.
+	DurationMs    *uint64 `protobuf:"varint,18,opt,name=duration_ms,json=durationMs,proto3,oneof" json:"duration_ms,omitempty"`
+	SentBytes     *uint64 `protobuf:"varint,19,opt,name=sent_bytes,json=sentBytes,proto3,oneof" json:"sent_bytes,omitempty"`
+	ReceivedBytes *uint64 `protobuf:"varint,20,opt,name=received_bytes,json=receivedBytes,proto3,oneof" json:"received_bytes,omitempty"`
+	// CLOSED if the client ended the circuit, and otherwise an error code's name.
+	Reason        string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1119,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1132,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -944,6 +1198,90 @@ func (x *AuditEvent) GetCount() uint64 {
 	return 0
 }
 
+func (x *AuditEvent) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetCircuit() string {
+	if x != nil {
+		return x.Circuit
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetPhase() string {
+	if x != nil {
+		return x.Phase
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetDurationMs() uint64 {
+	if x != nil && x.DurationMs != nil {
+		return *x.DurationMs
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetSentBytes() uint64 {
+	if x != nil && x.SentBytes != nil {
+		return *x.SentBytes
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetReceivedBytes() uint64 {
+	if x != nil && x.ReceivedBytes != nil {
+		return *x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names of the controllers that remain. The operator attests that all others are off.
@@ -957,7 +1295,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1307,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1320,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverRequest) GetSurvivors() []string {
@@ -1014,7 +1352,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1364,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1377,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type TrustDiskResponse struct {
@@ -1052,7 +1390,7 @@ type TrustDiskResponse struct {
 
 func (x *TrustDiskResponse) Reset() {
 	*x = TrustDiskResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1402,7 @@ func (x *TrustDiskResponse) String() string {
 func (*TrustDiskResponse) ProtoMessage() {}
 
 func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1415,7 @@ func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
 func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrustDiskResponse) GetChanged() bool {
@@ -1098,7 +1436,7 @@ type StepTimeRequest struct {
 
 func (x *StepTimeRequest) Reset() {
 	*x = StepTimeRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1448,7 @@ func (x *StepTimeRequest) String() string {
 func (*StepTimeRequest) ProtoMessage() {}
 
 func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1461,7 @@ func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepTimeRequest.ProtoReflect.Descriptor instead.
 func (*StepTimeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StepTimeRequest) GetWallMs() int64 {
@@ -1152,7 +1490,7 @@ type StepTimeResponse struct {
 
 func (x *StepTimeResponse) Reset() {
 	*x = StepTimeResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1502,7 @@ func (x *StepTimeResponse) String() string {
 func (*StepTimeResponse) ProtoMessage() {}
 
 func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1515,7 @@ func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepTimeResponse.ProtoReflect.Descriptor instead.
 func (*StepTimeResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StepTimeResponse) GetStepMs() int64 {
@@ -1220,7 +1558,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1570,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1583,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverResponse) GetClusterEpoch() uint64 {
@@ -1351,7 +1689,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
-	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\x97\x03\n" +
+	"\x10dials_stop_in_ms\x18\x03 \x01(\x03R\rdialsStopInMs\"\xb1\x03\n" +
 	"\fMemberStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1369,7 +1707,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\x14 \x01(\tR\n" +
 	"suspension\x12'\n" +
-	"\x0fremoval_pending\x18\x15 \x01(\bR\x0eremovalPending\"/\n" +
+	"\x0fremoval_pending\x18\x15 \x01(\bR\x0eremovalPending\x12\x18\n" +
+	"\aversion\x18\x16 \x01(\tR\aversion\"/\n" +
 	"\x15TransferLeaderRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"0\n" +
 	"\x16TransferLeaderResponse\x12\x16\n" +
@@ -1388,7 +1727,26 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"blocksOnly\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x13\n" +
-	"\x11WatchAuditRequest\"\xea\x01\n" +
+	"\x11WatchAuditRequest\"n\n" +
+	"\vAuditFilter\x12\x14\n" +
+	"\x05types\x18\x01 \x03(\tR\x05types\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
+	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x9b\x01\n" +
+	"\x10ReadAuditRequest\x120\n" +
+	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x16\n" +
+	"\x06stored\x18\x02 \x01(\bR\x06stored\x12\x16\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\x12%\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xbd\x01\n" +
+	"\n" +
+	"AuditBatch\x12/\n" +
+	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\tR\n" +
+	"controller\x12\x18\n" +
+	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
+	"\x10deleted_until_ms\x18\x03 \x01(\x03R\x0edeletedUntilMs\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xff\x04\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1e\n" +
@@ -1402,7 +1760,25 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"error_code\x18\x06 \x01(\tR\terrorCode\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x14\n" +
-	"\x05count\x18\t \x01(\x04R\x05count\"n\n" +
+	"\x05count\x18\t \x01(\x04R\x05count\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bidentity\x18\v \x01(\tR\bidentity\x12\x18\n" +
+	"\aservice\x18\f \x01(\tR\aservice\x12\x16\n" +
+	"\x06router\x18\r \x01(\tR\x06router\x12\x18\n" +
+	"\acircuit\x18\x0e \x01(\tR\acircuit\x12\x14\n" +
+	"\x05phase\x18\x0f \x01(\tR\x05phase\x12\x12\n" +
+	"\x04host\x18\x10 \x01(\tR\x04host\x12%\n" +
+	"\x0esource_address\x18\x11 \x01(\tR\rsourceAddress\x12$\n" +
+	"\vduration_ms\x18\x12 \x01(\x04H\x00R\n" +
+	"durationMs\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"sent_bytes\x18\x13 \x01(\x04H\x01R\tsentBytes\x88\x01\x01\x12*\n" +
+	"\x0ereceived_bytes\x18\x14 \x01(\x04H\x02R\rreceivedBytes\x88\x01\x01\x12\x16\n" +
+	"\x06reason\x18\x15 \x01(\tR\x06reasonB\x0e\n" +
+	"\f_duration_msB\r\n" +
+	"\v_sent_bytesB\x11\n" +
+	"\x0f_received_bytes\"n\n" +
 	"\x0eRecoverRequest\x12\x1c\n" +
 	"\tsurvivors\x18\x01 \x03(\tR\tsurvivors\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12%\n" +
@@ -1427,7 +1803,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x11reachable_removed\x18\b \x03(\tR\x10reachableRemoved\x126\n" +
 	"\x17uncommitted_write_count\x18\t \x01(\rR\x15uncommittedWriteCount\x12\x14\n" +
 	"\x05index\x18\n" +
-	" \x01(\x04R\x05index2\xe8\x03\n" +
+	" \x01(\x04R\x05index2\xaf\x04\n" +
 	"\x0eClusterService\x12F\n" +
 	"\tGetStatus\x12\x1d.holdfast.v1.GetStatusRequest\x1a\x1a.holdfast.v1.ClusterStatus\x12Y\n" +
 	"\x0eTransferLeader\x12\".holdfast.v1.TransferLeaderRequest\x1a#.holdfast.v1.TransferLeaderResponse\x12G\n" +
@@ -1435,7 +1811,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x10RotateSigningKey\x12$.holdfast.v1.RotateSigningKeyRequest\x1a%.holdfast.v1.RotateSigningKeyResponse\x12@\n" +
 	"\x06Backup\x12\x1a.holdfast.v1.BackupRequest\x1a\x18.holdfast.v1.BackupChunk0\x01\x12G\n" +
 	"\n" +
-	"WatchAudit\x12\x1e.holdfast.v1.WatchAuditRequest\x1a\x17.holdfast.v1.AuditEvent0\x012\xa0\x01\n" +
+	"WatchAudit\x12\x1e.holdfast.v1.WatchAuditRequest\x1a\x17.holdfast.v1.AuditEvent0\x01\x12E\n" +
+	"\tReadAudit\x12\x1d.holdfast.v1.ReadAuditRequest\x1a\x17.holdfast.v1.AuditBatch0\x012\xa0\x01\n" +
 	"\fLocalService\x12D\n" +
 	"\aRecover\x12\x1b.holdfast.v1.RecoverRequest\x1a\x1c.holdfast.v1.RecoverResponse\x12J\n" +
 	"\tTrustDisk\x12\x1d.holdfast.v1.TrustDiskRequest\x1a\x1e.holdfast.v1.TrustDiskResponse2[\n" +
@@ -1454,7 +1831,7 @@ func file_holdfast_v1_api_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_cluster_proto_rawDescData
 }
 
-var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*ShareBlocksResponse)(nil),      // 0: holdfast.v1.ShareBlocksResponse
 	(*GetStatusRequest)(nil),         // 1: holdfast.v1.GetStatusRequest
@@ -1468,44 +1845,51 @@ var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*BackupRequest)(nil),            // 9: holdfast.v1.BackupRequest
 	(*BackupChunk)(nil),              // 10: holdfast.v1.BackupChunk
 	(*WatchAuditRequest)(nil),        // 11: holdfast.v1.WatchAuditRequest
-	(*AuditEvent)(nil),               // 12: holdfast.v1.AuditEvent
-	(*RecoverRequest)(nil),           // 13: holdfast.v1.RecoverRequest
-	(*TrustDiskRequest)(nil),         // 14: holdfast.v1.TrustDiskRequest
-	(*TrustDiskResponse)(nil),        // 15: holdfast.v1.TrustDiskResponse
-	(*StepTimeRequest)(nil),          // 16: holdfast.v1.StepTimeRequest
-	(*StepTimeResponse)(nil),         // 17: holdfast.v1.StepTimeResponse
-	(*RecoverResponse)(nil),          // 18: holdfast.v1.RecoverResponse
-	(*PendingBlock)(nil),             // 19: holdfast.v1.PendingBlock
-	(*PendingBlocks)(nil),            // 20: holdfast.v1.PendingBlocks
+	(*AuditFilter)(nil),              // 12: holdfast.v1.AuditFilter
+	(*ReadAuditRequest)(nil),         // 13: holdfast.v1.ReadAuditRequest
+	(*AuditBatch)(nil),               // 14: holdfast.v1.AuditBatch
+	(*AuditEvent)(nil),               // 15: holdfast.v1.AuditEvent
+	(*RecoverRequest)(nil),           // 16: holdfast.v1.RecoverRequest
+	(*TrustDiskRequest)(nil),         // 17: holdfast.v1.TrustDiskRequest
+	(*TrustDiskResponse)(nil),        // 18: holdfast.v1.TrustDiskResponse
+	(*StepTimeRequest)(nil),          // 19: holdfast.v1.StepTimeRequest
+	(*StepTimeResponse)(nil),         // 20: holdfast.v1.StepTimeResponse
+	(*RecoverResponse)(nil),          // 21: holdfast.v1.RecoverResponse
+	(*PendingBlock)(nil),             // 22: holdfast.v1.PendingBlock
+	(*PendingBlocks)(nil),            // 23: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
-	19, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
+	22, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
 	3,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
 	4,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
 	3,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	1,  // 4: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	5,  // 5: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	16, // 6: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
-	7,  // 7: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	9,  // 8: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	11, // 9: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	13, // 10: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	14, // 11: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
-	20, // 12: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	2,  // 13: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	6,  // 14: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	17, // 15: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
-	8,  // 16: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	10, // 17: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	12, // 18: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	18, // 19: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	15, // 20: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
-	0,  // 21: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	12, // 4: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
+	15, // 5: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
+	1,  // 6: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	5,  // 7: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	19, // 8: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
+	7,  // 9: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	9,  // 10: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	11, // 11: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	13, // 12: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
+	16, // 13: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	17, // 14: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
+	23, // 15: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 16: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	6,  // 17: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	20, // 18: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
+	8,  // 19: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	10, // 20: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	15, // 21: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	14, // 22: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
+	21, // 23: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	18, // 24: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
+	0,  // 25: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	16, // [16:26] is the sub-list for method output_type
+	6,  // [6:16] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_cluster_proto_init() }
@@ -1514,13 +1898,14 @@ func file_holdfast_v1_api_cluster_proto_init() {
 		return
 	}
 	file_holdfast_v1_block_proto_init()
+	file_holdfast_v1_api_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_cluster_proto_rawDesc), len(file_holdfast_v1_api_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

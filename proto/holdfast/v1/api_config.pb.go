@@ -719,10 +719,11 @@ func (x *EnrollmentGrant) GetOidcClient() *OidcClient {
 }
 
 type ExplainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Service       string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	MinIndex      uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// If empty, only the steps that concern the device are checked.
+	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	MinIndex      uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,8 +789,13 @@ type ExplainResponse struct {
 	// Whether every step passed, so that a dial would get a circuit now.
 	Connectable bool `protobuf:"varint,4,opt,name=connectable,proto3" json:"connectable,omitempty"`
 	// The dial policies that grant the service.
-	Policies      []string       `protobuf:"bytes,5,rep,name=policies,proto3" json:"policies,omitempty"`
-	Steps         []*ExplainStep `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	Policies []string       `protobuf:"bytes,5,rep,name=policies,proto3" json:"policies,omitempty"`
+	Steps    []*ExplainStep `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The cause and the next_step of the first step that failed.
+	Cause    string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	NextStep string `protobuf:"bytes,8,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// Absent if the identity does not exist.
+	Device        *DeviceStatus `protobuf:"bytes,9,opt,name=device,proto3" json:"device,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,12 +872,39 @@ func (x *ExplainResponse) GetSteps() []*ExplainStep {
 	return nil
 }
 
+func (x *ExplainResponse) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetDevice() *DeviceStatus {
+	if x != nil {
+		return x.Device
+	}
+	return nil
+}
+
 type ExplainStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// identity, service, policy, router, terminator, path or lease.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Passed        bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// identity, service, policy, router, presence, session, terminator, path or lease.
+	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Passed bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Set if the step failed: unknown_identity, unknown_service, not_enrolled, blocked,
+	// no_policy, no_router_policy, site_cut_off, offline, login_refused, id_token,
+	// never_hosted, host_down, no_path or lease_expired.
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// What an operator can do about a failure.
+	NextStep      string `protobuf:"bytes,5,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +956,20 @@ func (x *ExplainStep) GetPassed() bool {
 func (x *ExplainStep) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *ExplainStep) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *ExplainStep) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
 	}
 	return ""
 }
@@ -1067,7 +1114,7 @@ var File_holdfast_v1_api_config_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
+	"\x1choldfast/v1/api_config.proto\x12\vholdfast.v1\x1a\x1choldfast/v1/api_device.proto\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x18holdfast/v1/config.proto\x1a\x17holdfast/v1/error.proto\"\x9f\x01\n" +
 	"\fApplyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12:\n" +
@@ -1122,7 +1169,7 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1b\n" +
-	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xcf\x01\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xb5\x02\n" +
 	"\x0fExplainResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1131,11 +1178,16 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\aallowed\x18\x03 \x01(\bR\aallowed\x12 \n" +
 	"\vconnectable\x18\x04 \x01(\bR\vconnectable\x12\x1a\n" +
 	"\bpolicies\x18\x05 \x03(\tR\bpolicies\x12.\n" +
-	"\x05steps\x18\x06 \x03(\v2\x18.holdfast.v1.ExplainStepR\x05steps\"Q\n" +
+	"\x05steps\x18\x06 \x03(\v2\x18.holdfast.v1.ExplainStepR\x05steps\x12\x14\n" +
+	"\x05cause\x18\a \x01(\tR\x05cause\x12\x1b\n" +
+	"\tnext_step\x18\b \x01(\tR\bnextStep\x121\n" +
+	"\x06device\x18\t \x01(\v2\x19.holdfast.v1.DeviceStatusR\x06device\"\x84\x01\n" +
 	"\vExplainStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"*\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1b\n" +
+	"\tnext_step\x18\x05 \x01(\tR\bnextStep\"*\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xc6\x01\n" +
 	"\rBlockResponse\x12\x1c\n" +
@@ -1191,6 +1243,7 @@ var file_holdfast_v1_api_config_proto_goTypes = []any{
 	(*Reference)(nil),                // 19: holdfast.v1.Reference
 	(*EnrollmentKey)(nil),            // 20: holdfast.v1.EnrollmentKey
 	(*OidcClient)(nil),               // 21: holdfast.v1.OidcClient
+	(*DeviceStatus)(nil),             // 22: holdfast.v1.DeviceStatus
 }
 var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	14, // 0: holdfast.v1.ApplyRequest.transaction:type_name -> holdfast.v1.Transaction
@@ -1202,23 +1255,24 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	20, // 6: holdfast.v1.CreateEnrollmentRequest.key:type_name -> holdfast.v1.EnrollmentKey
 	21, // 7: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
 	11, // 8: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
-	0,  // 9: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
-	2,  // 10: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
-	4,  // 11: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	6,  // 12: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
-	9,  // 13: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
-	12, // 14: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	1,  // 15: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 16: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 17: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	7,  // 18: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 19: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	13, // 20: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	22, // 9: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
+	0,  // 10: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
+	2,  // 11: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
+	4,  // 12: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
+	6,  // 13: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
+	9,  // 14: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
+	12, // 15: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
+	1,  // 16: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 17: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 18: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	7,  // 19: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 20: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	13, // 21: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_config_proto_init() }
@@ -1227,6 +1281,7 @@ func file_holdfast_v1_api_config_proto_init() {
 		return
 	}
 	file_holdfast_v1_api_device_proto_init()
+	file_holdfast_v1_api_runtime_proto_init()
 	file_holdfast_v1_config_proto_init()
 	file_holdfast_v1_error_proto_init()
 	file_holdfast_v1_api_config_proto_msgTypes[2].OneofWrappers = []any{}

@@ -24,6 +24,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ConnectivityState int32
+
+const (
+	ConnectivityState_CONNECTIVITY_STATE_UNSPECIFIED ConnectivityState = 0
+	ConnectivityState_CONNECTIVITY_STATE_WORKING     ConnectivityState = 1
+	// An edge router is offline, a router is isolated, or a device is affected.
+	ConnectivityState_CONNECTIVITY_STATE_PARTIAL ConnectivityState = 2
+	// No router is online, or no two routers have a path.
+	ConnectivityState_CONNECTIVITY_STATE_DOWN ConnectivityState = 3
+	// No router has enrolled yet.
+	ConnectivityState_CONNECTIVITY_STATE_NO_ROUTERS ConnectivityState = 4
+)
+
+// Enum value maps for ConnectivityState.
+var (
+	ConnectivityState_name = map[int32]string{
+		0: "CONNECTIVITY_STATE_UNSPECIFIED",
+		1: "CONNECTIVITY_STATE_WORKING",
+		2: "CONNECTIVITY_STATE_PARTIAL",
+		3: "CONNECTIVITY_STATE_DOWN",
+		4: "CONNECTIVITY_STATE_NO_ROUTERS",
+	}
+	ConnectivityState_value = map[string]int32{
+		"CONNECTIVITY_STATE_UNSPECIFIED": 0,
+		"CONNECTIVITY_STATE_WORKING":     1,
+		"CONNECTIVITY_STATE_PARTIAL":     2,
+		"CONNECTIVITY_STATE_DOWN":        3,
+		"CONNECTIVITY_STATE_NO_ROUTERS":  4,
+	}
+)
+
+func (x ConnectivityState) Enum() *ConnectivityState {
+	p := new(ConnectivityState)
+	*p = x
+	return p
+}
+
+func (x ConnectivityState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ConnectivityState) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_v1_api_console_proto_enumTypes[0].Descriptor()
+}
+
+func (ConnectivityState) Type() protoreflect.EnumType {
+	return &file_holdfast_v1_api_console_proto_enumTypes[0]
+}
+
+func (x ConnectivityState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ConnectivityState.Descriptor instead.
+func (ConnectivityState) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{0}
+}
+
 type RouterHealth int32
 
 const (
@@ -32,6 +90,9 @@ const (
 	// Online, with a link down to a transit router.
 	RouterHealth_ROUTER_HEALTH_DEGRADED RouterHealth = 2
 	RouterHealth_ROUTER_HEALTH_OFFLINE  RouterHealth = 3
+	// Online, with no path to the largest group of transit routers.
+	RouterHealth_ROUTER_HEALTH_ISOLATED     RouterHealth = 4
+	RouterHealth_ROUTER_HEALTH_NOT_ENROLLED RouterHealth = 5
 )
 
 // Enum value maps for RouterHealth.
@@ -41,12 +102,16 @@ var (
 		1: "ROUTER_HEALTH_ONLINE",
 		2: "ROUTER_HEALTH_DEGRADED",
 		3: "ROUTER_HEALTH_OFFLINE",
+		4: "ROUTER_HEALTH_ISOLATED",
+		5: "ROUTER_HEALTH_NOT_ENROLLED",
 	}
 	RouterHealth_value = map[string]int32{
-		"ROUTER_HEALTH_UNSPECIFIED": 0,
-		"ROUTER_HEALTH_ONLINE":      1,
-		"ROUTER_HEALTH_DEGRADED":    2,
-		"ROUTER_HEALTH_OFFLINE":     3,
+		"ROUTER_HEALTH_UNSPECIFIED":  0,
+		"ROUTER_HEALTH_ONLINE":       1,
+		"ROUTER_HEALTH_DEGRADED":     2,
+		"ROUTER_HEALTH_OFFLINE":      3,
+		"ROUTER_HEALTH_ISOLATED":     4,
+		"ROUTER_HEALTH_NOT_ENROLLED": 5,
 	}
 )
 
@@ -61,11 +126,11 @@ func (x RouterHealth) String() string {
 }
 
 func (RouterHealth) Descriptor() protoreflect.EnumDescriptor {
-	return file_holdfast_v1_api_console_proto_enumTypes[0].Descriptor()
+	return file_holdfast_v1_api_console_proto_enumTypes[1].Descriptor()
 }
 
 func (RouterHealth) Type() protoreflect.EnumType {
-	return &file_holdfast_v1_api_console_proto_enumTypes[0]
+	return &file_holdfast_v1_api_console_proto_enumTypes[1]
 }
 
 func (x RouterHealth) Number() protoreflect.EnumNumber {
@@ -74,7 +139,59 @@ func (x RouterHealth) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RouterHealth.Descriptor instead.
 func (RouterHealth) EnumDescriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{0}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{1}
+}
+
+type ServiceState int32
+
+const (
+	ServiceState_SERVICE_STATE_UNSPECIFIED  ServiceState = 0
+	ServiceState_SERVICE_STATE_ONLINE       ServiceState = 1
+	ServiceState_SERVICE_STATE_OFFLINE      ServiceState = 2
+	ServiceState_SERVICE_STATE_NEVER_HOSTED ServiceState = 3
+)
+
+// Enum value maps for ServiceState.
+var (
+	ServiceState_name = map[int32]string{
+		0: "SERVICE_STATE_UNSPECIFIED",
+		1: "SERVICE_STATE_ONLINE",
+		2: "SERVICE_STATE_OFFLINE",
+		3: "SERVICE_STATE_NEVER_HOSTED",
+	}
+	ServiceState_value = map[string]int32{
+		"SERVICE_STATE_UNSPECIFIED":  0,
+		"SERVICE_STATE_ONLINE":       1,
+		"SERVICE_STATE_OFFLINE":      2,
+		"SERVICE_STATE_NEVER_HOSTED": 3,
+	}
+)
+
+func (x ServiceState) Enum() *ServiceState {
+	p := new(ServiceState)
+	*p = x
+	return p
+}
+
+func (x ServiceState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ServiceState) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_v1_api_console_proto_enumTypes[2].Descriptor()
+}
+
+func (ServiceState) Type() protoreflect.EnumType {
+	return &file_holdfast_v1_api_console_proto_enumTypes[2]
+}
+
+func (x ServiceState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ServiceState.Descriptor instead.
+func (ServiceState) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{2}
 }
 
 type GetHistoryRequest struct {
@@ -427,16 +544,22 @@ type NetworkSummary struct {
 	// At most 12. If there are more, the smallest are merged into the last.
 	Regions []*RegionSummary `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
 	Links   []*RegionLink    `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
-	// The first 100 routers that are offline or degraded: transit first, then offline first.
+	// The first 100 enrolled routers that are not online: transit first, then the worst health, then the most affected devices.
 	FaultyRouters     []*RouterSummary `protobuf:"bytes,5,rep,name=faulty_routers,json=faultyRouters,proto3" json:"faulty_routers,omitempty"`
 	FaultyRouterCount uint32           `protobuf:"varint,6,opt,name=faulty_router_count,json=faultyRouterCount,proto3" json:"faulty_router_count,omitempty"`
-	// The first 100 services with no usable terminator, those that have an unusable one first.
+	// The first 100 services that have been hosted, and have no usable terminator now.
 	OfflineServices     []*OfflineService `protobuf:"bytes,7,rep,name=offline_services,json=offlineServices,proto3" json:"offline_services,omitempty"`
 	OfflineServiceCount uint32            `protobuf:"varint,8,opt,name=offline_service_count,json=offlineServiceCount,proto3" json:"offline_service_count,omitempty"`
 	ServiceCount        uint32            `protobuf:"varint,9,opt,name=service_count,json=serviceCount,proto3" json:"service_count,omitempty"`
 	IdentityCount       uint32            `protobuf:"varint,10,opt,name=identity_count,json=identityCount,proto3" json:"identity_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Connectivity        *Connectivity     `protobuf:"bytes,11,opt,name=connectivity,proto3" json:"connectivity,omitempty"`
+	// The first 100 services that were never hosted, and routers that never enrolled. They are no outage.
+	UnhostedServices      []string `protobuf:"bytes,12,rep,name=unhosted_services,json=unhostedServices,proto3" json:"unhosted_services,omitempty"`
+	UnhostedServiceCount  uint32   `protobuf:"varint,13,opt,name=unhosted_service_count,json=unhostedServiceCount,proto3" json:"unhosted_service_count,omitempty"`
+	UnenrolledRouters     []string `protobuf:"bytes,14,rep,name=unenrolled_routers,json=unenrolledRouters,proto3" json:"unenrolled_routers,omitempty"`
+	UnenrolledRouterCount uint32   `protobuf:"varint,15,opt,name=unenrolled_router_count,json=unenrolledRouterCount,proto3" json:"unenrolled_router_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NetworkSummary) Reset() {
@@ -539,6 +662,162 @@ func (x *NetworkSummary) GetIdentityCount() uint32 {
 	return 0
 }
 
+func (x *NetworkSummary) GetConnectivity() *Connectivity {
+	if x != nil {
+		return x.Connectivity
+	}
+	return nil
+}
+
+func (x *NetworkSummary) GetUnhostedServices() []string {
+	if x != nil {
+		return x.UnhostedServices
+	}
+	return nil
+}
+
+func (x *NetworkSummary) GetUnhostedServiceCount() uint32 {
+	if x != nil {
+		return x.UnhostedServiceCount
+	}
+	return 0
+}
+
+func (x *NetworkSummary) GetUnenrolledRouters() []string {
+	if x != nil {
+		return x.UnenrolledRouters
+	}
+	return nil
+}
+
+func (x *NetworkSummary) GetUnenrolledRouterCount() uint32 {
+	if x != nil {
+		return x.UnenrolledRouterCount
+	}
+	return 0
+}
+
+// Connectivity says whether routers and links let devices connect. ClusterStatus has the lease.
+type Connectivity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State ConnectivityState      `protobuf:"varint,1,opt,name=state,proto3,enum=holdfast.v1.ConnectivityState" json:"state,omitempty"`
+	// Names the fault and its effect. Both are empty while the state is WORKING.
+	Summary  string `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	NextStep string `protobuf:"bytes,3,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// The next four count enrolled routers.
+	RouterCount        uint32 `protobuf:"varint,4,opt,name=router_count,json=routerCount,proto3" json:"router_count,omitempty"`
+	OnlineRouterCount  uint32 `protobuf:"varint,5,opt,name=online_router_count,json=onlineRouterCount,proto3" json:"online_router_count,omitempty"`
+	TransitCount       uint32 `protobuf:"varint,6,opt,name=transit_count,json=transitCount,proto3" json:"transit_count,omitempty"`
+	OnlineTransitCount uint32 `protobuf:"varint,7,opt,name=online_transit_count,json=onlineTransitCount,proto3" json:"online_transit_count,omitempty"`
+	// Routers that are online, but have no path to the largest group of transit routers.
+	IsolatedRouterCount uint32 `protobuf:"varint,8,opt,name=isolated_router_count,json=isolatedRouterCount,proto3" json:"isolated_router_count,omitempty"`
+	OnlineDeviceCount   uint32 `protobuf:"varint,9,opt,name=online_device_count,json=onlineDeviceCount,proto3" json:"online_device_count,omitempty"`
+	// Devices that are lost with an offline router, or are connected to isolated routers only.
+	AffectedDeviceCount uint32 `protobuf:"varint,10,opt,name=affected_device_count,json=affectedDeviceCount,proto3" json:"affected_device_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Connectivity) Reset() {
+	*x = Connectivity{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Connectivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Connectivity) ProtoMessage() {}
+
+func (x *Connectivity) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Connectivity.ProtoReflect.Descriptor instead.
+func (*Connectivity) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Connectivity) GetState() ConnectivityState {
+	if x != nil {
+		return x.State
+	}
+	return ConnectivityState_CONNECTIVITY_STATE_UNSPECIFIED
+}
+
+func (x *Connectivity) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *Connectivity) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *Connectivity) GetRouterCount() uint32 {
+	if x != nil {
+		return x.RouterCount
+	}
+	return 0
+}
+
+func (x *Connectivity) GetOnlineRouterCount() uint32 {
+	if x != nil {
+		return x.OnlineRouterCount
+	}
+	return 0
+}
+
+func (x *Connectivity) GetTransitCount() uint32 {
+	if x != nil {
+		return x.TransitCount
+	}
+	return 0
+}
+
+func (x *Connectivity) GetOnlineTransitCount() uint32 {
+	if x != nil {
+		return x.OnlineTransitCount
+	}
+	return 0
+}
+
+func (x *Connectivity) GetIsolatedRouterCount() uint32 {
+	if x != nil {
+		return x.IsolatedRouterCount
+	}
+	return 0
+}
+
+func (x *Connectivity) GetOnlineDeviceCount() uint32 {
+	if x != nil {
+		return x.OnlineDeviceCount
+	}
+	return 0
+}
+
+func (x *Connectivity) GetAffectedDeviceCount() uint32 {
+	if x != nil {
+		return x.AffectedDeviceCount
+	}
+	return 0
+}
+
 type RouterSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -547,15 +826,19 @@ type RouterSummary struct {
 	Draining bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Health   RouterHealth           `protobuf:"varint,5,opt,name=health,proto3,enum=holdfast.v1.RouterHealth" json:"health,omitempty"`
 	// Both count links to transit routers only.
-	LinkCount     uint32 `protobuf:"varint,6,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
-	UpLinkCount   uint32 `protobuf:"varint,7,opt,name=up_link_count,json=upLinkCount,proto3" json:"up_link_count,omitempty"`
+	LinkCount   uint32 `protobuf:"varint,6,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
+	UpLinkCount uint32 `protobuf:"varint,7,opt,name=up_link_count,json=upLinkCount,proto3" json:"up_link_count,omitempty"`
+	// As in Connectivity.
+	AffectedDeviceCount uint32 `protobuf:"varint,8,opt,name=affected_device_count,json=affectedDeviceCount,proto3" json:"affected_device_count,omitempty"`
+	// As in RouterStatus.
+	LastSeenMs    int64 `protobuf:"varint,9,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouterSummary) Reset() {
 	*x = RouterSummary{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +850,7 @@ func (x *RouterSummary) String() string {
 func (*RouterSummary) ProtoMessage() {}
 
 func (x *RouterSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +863,7 @@ func (x *RouterSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterSummary.ProtoReflect.Descriptor instead.
 func (*RouterSummary) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RouterSummary) GetName() string {
@@ -632,11 +915,25 @@ func (x *RouterSummary) GetUpLinkCount() uint32 {
 	return 0
 }
 
+func (x *RouterSummary) GetAffectedDeviceCount() uint32 {
+	if x != nil {
+		return x.AffectedDeviceCount
+	}
+	return 0
+}
+
+func (x *RouterSummary) GetLastSeenMs() int64 {
+	if x != nil {
+		return x.LastSeenMs
+	}
+	return 0
+}
+
 type RegionSummary struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	TransitRouters []*RouterSummary       `protobuf:"bytes,2,rep,name=transit_routers,json=transitRouters,proto3" json:"transit_routers,omitempty"`
-	// Each edge router is in exactly one of the three counts.
+	// Each enrolled edge router is in exactly one of the three counts. An isolated one is degraded.
 	OnlineEdgeCount   uint32 `protobuf:"varint,3,opt,name=online_edge_count,json=onlineEdgeCount,proto3" json:"online_edge_count,omitempty"`
 	DegradedEdgeCount uint32 `protobuf:"varint,4,opt,name=degraded_edge_count,json=degradedEdgeCount,proto3" json:"degraded_edge_count,omitempty"`
 	OfflineEdgeCount  uint32 `protobuf:"varint,5,opt,name=offline_edge_count,json=offlineEdgeCount,proto3" json:"offline_edge_count,omitempty"`
@@ -647,7 +944,7 @@ type RegionSummary struct {
 
 func (x *RegionSummary) Reset() {
 	*x = RegionSummary{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +956,7 @@ func (x *RegionSummary) String() string {
 func (*RegionSummary) ProtoMessage() {}
 
 func (x *RegionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +969,7 @@ func (x *RegionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionSummary.ProtoReflect.Descriptor instead.
 func (*RegionSummary) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegionSummary) GetName() string {
@@ -733,7 +1030,7 @@ type RegionLink struct {
 
 func (x *RegionLink) Reset() {
 	*x = RegionLink{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +1042,7 @@ func (x *RegionLink) String() string {
 func (*RegionLink) ProtoMessage() {}
 
 func (x *RegionLink) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +1055,7 @@ func (x *RegionLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLink.ProtoReflect.Descriptor instead.
 func (*RegionLink) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionLink) GetFrom() uint32 {
@@ -801,13 +1098,15 @@ type OfflineService struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Terminators that are offline or disabled.
 	TerminatorCount uint32 `protobuf:"varint,2,opt,name=terminator_count,json=terminatorCount,proto3" json:"terminator_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first 3.
+	Hosts         []*ServiceHost `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfflineService) Reset() {
 	*x = OfflineService{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1118,7 @@ func (x *OfflineService) String() string {
 func (*OfflineService) ProtoMessage() {}
 
 func (x *OfflineService) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1131,7 @@ func (x *OfflineService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfflineService.ProtoReflect.Descriptor instead.
 func (*OfflineService) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OfflineService) GetName() string {
@@ -849,10 +1148,738 @@ func (x *OfflineService) GetTerminatorCount() uint32 {
 	return 0
 }
 
+func (x *OfflineService) GetHosts() []*ServiceHost {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// ServiceHost is an identity that hosts or has hosted a service, or a terminator that a router hosts.
+type ServiceHost struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The identity, or the terminator if target is set.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// HOST:PORT, udp://HOST:PORT or "forward".
+	Target  string   `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
+	Routers []string `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
+	// Whether it takes new circuits.
+	Online bool `protobuf:"varint,4,opt,name=online,proto3" json:"online,omitempty"`
+	// A sentence that names the host and its condition.
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Empty if it is online.
+	NextStep      string `protobuf:"bytes,6,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceHost) Reset() {
+	*x = ServiceHost{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceHost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceHost) ProtoMessage() {}
+
+func (x *ServiceHost) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceHost.ProtoReflect.Descriptor instead.
+func (*ServiceHost) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ServiceHost) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceHost) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *ServiceHost) GetRouters() []string {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
+}
+
+func (x *ServiceHost) GetOnline() bool {
+	if x != nil {
+		return x.Online
+	}
+	return false
+}
+
+func (x *ServiceHost) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *ServiceHost) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+// Grant is a service that policies open to an identity.
+type Grant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Policies      []string               `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	State         ServiceState           `protobuf:"varint,3,opt,name=state,proto3,enum=holdfast.v1.ServiceState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Grant) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Grant) GetPolicies() []string {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *Grant) GetState() ServiceState {
+	if x != nil {
+		return x.State
+	}
+	return ServiceState_SERVICE_STATE_UNSPECIFIED
+}
+
+type DescribeIdentityRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MinIndex uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// As in ExplainRequest.
+	Service       string `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeIdentityRequest) Reset() {
+	*x = DescribeIdentityRequest{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeIdentityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeIdentityRequest) ProtoMessage() {}
+
+func (x *DescribeIdentityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeIdentityRequest.ProtoReflect.Descriptor instead.
+func (*DescribeIdentityRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DescribeIdentityRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DescribeIdentityRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *DescribeIdentityRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type IdentityDescription struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Identity *Identity              `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Holds the device's presence, and the controller that answered.
+	Explanation *ExplainResponse `protobuf:"bytes,3,opt,name=explanation,proto3" json:"explanation,omitempty"`
+	// The first 100 services that dial policies grant, even if the identity is blocked.
+	DialGrants     []*Grant `protobuf:"bytes,4,rep,name=dial_grants,json=dialGrants,proto3" json:"dial_grants,omitempty"`
+	DialGrantCount uint32   `protobuf:"varint,5,opt,name=dial_grant_count,json=dialGrantCount,proto3" json:"dial_grant_count,omitempty"`
+	// The same for bind policies.
+	BindGrants     []*Grant `protobuf:"bytes,6,rep,name=bind_grants,json=bindGrants,proto3" json:"bind_grants,omitempty"`
+	BindGrantCount uint32   `protobuf:"varint,7,opt,name=bind_grant_count,json=bindGrantCount,proto3" json:"bind_grant_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IdentityDescription) Reset() {
+	*x = IdentityDescription{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentityDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentityDescription) ProtoMessage() {}
+
+func (x *IdentityDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentityDescription.ProtoReflect.Descriptor instead.
+func (*IdentityDescription) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IdentityDescription) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *IdentityDescription) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *IdentityDescription) GetExplanation() *ExplainResponse {
+	if x != nil {
+		return x.Explanation
+	}
+	return nil
+}
+
+func (x *IdentityDescription) GetDialGrants() []*Grant {
+	if x != nil {
+		return x.DialGrants
+	}
+	return nil
+}
+
+func (x *IdentityDescription) GetDialGrantCount() uint32 {
+	if x != nil {
+		return x.DialGrantCount
+	}
+	return 0
+}
+
+func (x *IdentityDescription) GetBindGrants() []*Grant {
+	if x != nil {
+		return x.BindGrants
+	}
+	return nil
+}
+
+func (x *IdentityDescription) GetBindGrantCount() uint32 {
+	if x != nil {
+		return x.BindGrantCount
+	}
+	return 0
+}
+
+type DescribeServiceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MinIndex      uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeServiceRequest) Reset() {
+	*x = DescribeServiceRequest{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeServiceRequest) ProtoMessage() {}
+
+func (x *DescribeServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeServiceRequest.ProtoReflect.Descriptor instead.
+func (*DescribeServiceRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DescribeServiceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DescribeServiceRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+type ServiceDescription struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Controller string                 `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	Service    *Service               `protobuf:"bytes,3,opt,name=service,proto3" json:"service,omitempty"`
+	State      ServiceState           `protobuf:"varint,4,opt,name=state,proto3,enum=holdfast.v1.ServiceState" json:"state,omitempty"`
+	// The first 100, those that are offline first.
+	Hosts           []*ServiceHost `protobuf:"bytes,5,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	HostCount       uint32         `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	OnlineHostCount uint32         `protobuf:"varint,7,opt,name=online_host_count,json=onlineHostCount,proto3" json:"online_host_count,omitempty"`
+	// The first 100 dial and bind policies that select the service.
+	Policies    []*Policy `protobuf:"bytes,8,rep,name=policies,proto3" json:"policies,omitempty"`
+	PolicyCount uint32    `protobuf:"varint,9,opt,name=policy_count,json=policyCount,proto3" json:"policy_count,omitempty"`
+	// Identities that may dial the service, and so whom its outage affects.
+	ClientCount   uint32 `protobuf:"varint,10,opt,name=client_count,json=clientCount,proto3" json:"client_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceDescription) Reset() {
+	*x = ServiceDescription{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceDescription) ProtoMessage() {}
+
+func (x *ServiceDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceDescription.ProtoReflect.Descriptor instead.
+func (*ServiceDescription) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ServiceDescription) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ServiceDescription) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *ServiceDescription) GetService() *Service {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+func (x *ServiceDescription) GetState() ServiceState {
+	if x != nil {
+		return x.State
+	}
+	return ServiceState_SERVICE_STATE_UNSPECIFIED
+}
+
+func (x *ServiceDescription) GetHosts() []*ServiceHost {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ServiceDescription) GetHostCount() uint32 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
+func (x *ServiceDescription) GetOnlineHostCount() uint32 {
+	if x != nil {
+		return x.OnlineHostCount
+	}
+	return 0
+}
+
+func (x *ServiceDescription) GetPolicies() []*Policy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *ServiceDescription) GetPolicyCount() uint32 {
+	if x != nil {
+		return x.PolicyCount
+	}
+	return 0
+}
+
+func (x *ServiceDescription) GetClientCount() uint32 {
+	if x != nil {
+		return x.ClientCount
+	}
+	return 0
+}
+
+type DescribeRouterRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MinIndex uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// Pages through devices, as in ListDevicesRequest.
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeRouterRequest) Reset() {
+	*x = DescribeRouterRequest{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeRouterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeRouterRequest) ProtoMessage() {}
+
+func (x *DescribeRouterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeRouterRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRouterRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DescribeRouterRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DescribeRouterRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *DescribeRouterRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type RouterDescription struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Controller string                 `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	Status     *RouterStatus          `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
+	Summary    *RouterSummary         `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The first 100, those that are down first.
+	Links     []*LinkStatus `protobuf:"bytes,5,rep,name=links,proto3" json:"links,omitempty"`
+	LinkCount uint32        `protobuf:"varint,6,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
+	// Up to 100 devices that are connected to the router, or were last seen there, in name order.
+	Devices          []*DeviceStatus `protobuf:"bytes,7,rep,name=devices,proto3" json:"devices,omitempty"`
+	DevicesTruncated bool            `protobuf:"varint,8,opt,name=devices_truncated,json=devicesTruncated,proto3" json:"devices_truncated,omitempty"`
+	// The first 100 services that are or were hosted through the router, those that are offline first. They have no policies.
+	Services      []*Grant `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
+	ServiceCount  uint32   `protobuf:"varint,10,opt,name=service_count,json=serviceCount,proto3" json:"service_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouterDescription) Reset() {
+	*x = RouterDescription{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouterDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouterDescription) ProtoMessage() {}
+
+func (x *RouterDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouterDescription.ProtoReflect.Descriptor instead.
+func (*RouterDescription) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RouterDescription) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RouterDescription) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *RouterDescription) GetStatus() *RouterStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *RouterDescription) GetSummary() *RouterSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *RouterDescription) GetLinks() []*LinkStatus {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *RouterDescription) GetLinkCount() uint32 {
+	if x != nil {
+		return x.LinkCount
+	}
+	return 0
+}
+
+func (x *RouterDescription) GetDevices() []*DeviceStatus {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *RouterDescription) GetDevicesTruncated() bool {
+	if x != nil {
+		return x.DevicesTruncated
+	}
+	return false
+}
+
+func (x *RouterDescription) GetServices() []*Grant {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *RouterDescription) GetServiceCount() uint32 {
+	if x != nil {
+		return x.ServiceCount
+	}
+	return 0
+}
+
+type ListEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first.
+	Events []*AuditEvent `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// A controller returns its own events. The Go client merges those of all that it reaches, and names the others.
+	Controllers          []string `protobuf:"bytes,2,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	UnreachedControllers []string `protobuf:"bytes,3,rep,name=unreached_controllers,json=unreachedControllers,proto3" json:"unreached_controllers,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *ListEventsResponse) Reset() {
+	*x = ListEventsResponse{}
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsResponse) ProtoMessage() {}
+
+func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListEventsResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListEventsResponse) GetEvents() []*AuditEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetUnreachedControllers() []string {
+	if x != nil {
+		return x.UnreachedControllers
+	}
+	return nil
+}
+
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256 bytes and 8 terms, separated by white space. An object matches if
-	// each term is a substring of its name or of an attribute, ignoring case.
+	// each term is a substring of its name, of an attribute, of a router's region
+	// or of a service's address, ignoring case.
 	Query         string `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	MinIndex      uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -861,7 +1888,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1900,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1913,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -914,7 +1941,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1953,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[12]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1966,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SearchResponse) GetIndex() uint64 {
@@ -968,7 +1995,7 @@ type SearchGroup struct {
 
 func (x *SearchGroup) Reset() {
 	*x = SearchGroup{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +2007,7 @@ func (x *SearchGroup) String() string {
 func (*SearchGroup) ProtoMessage() {}
 
 func (x *SearchGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +2020,7 @@ func (x *SearchGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchGroup.ProtoReflect.Descriptor instead.
 func (*SearchGroup) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SearchGroup) GetKind() Kind {
@@ -1021,7 +2048,7 @@ type SearchMatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Attributes []string               `protobuf:"bytes,2,rep,name=attributes,proto3" json:"attributes,omitempty"`
-	// Any of: admin, blocked, not enrolled, transit, draining, offline.
+	// Any of: admin, blocked, not enrolled, transit, draining, offline, never hosted, never seen.
 	Flags         []string `protobuf:"bytes,3,rep,name=flags,proto3" json:"flags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1029,7 +2056,7 @@ type SearchMatch struct {
 
 func (x *SearchMatch) Reset() {
 	*x = SearchMatch{}
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +2068,7 @@ func (x *SearchMatch) String() string {
 func (*SearchMatch) ProtoMessage() {}
 
 func (x *SearchMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_console_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +2081,7 @@ func (x *SearchMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchMatch.ProtoReflect.Descriptor instead.
 func (*SearchMatch) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SearchMatch) GetName() string {
@@ -1082,7 +2109,7 @@ var File_holdfast_v1_api_console_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_console.proto\x12\vholdfast.v1\x1a\x18holdfast/v1/config.proto\"\x97\x01\n" +
+	"\x1dholdfast/v1/api_console.proto\x12\vholdfast.v1\x1a\x1dholdfast/v1/api_cluster.proto\x1a\x1choldfast/v1/api_config.proto\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x18holdfast/v1/config.proto\"\x97\x01\n" +
 	"\x11GetHistoryRequest\x12F\n" +
 	"\bafter_ms\x18\x01 \x03(\v2+.holdfast.v1.GetHistoryRequest.AfterMsEntryR\aafterMs\x1a:\n" +
 	"\fAfterMsEntry\x12\x10\n" +
@@ -1109,7 +2136,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x06p50_ms\x18\x03 \x01(\x02R\x05p50Ms\x12\x15\n" +
 	"\x06p99_ms\x18\x04 \x01(\x02R\x05p99Ms\"0\n" +
 	"\x11GetNetworkRequest\x12\x1b\n" +
-	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"\xe6\x03\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"\xef\x05\n" +
 	"\x0eNetworkSummary\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1123,7 +2150,24 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x15offline_service_count\x18\b \x01(\rR\x13offlineServiceCount\x12#\n" +
 	"\rservice_count\x18\t \x01(\rR\fserviceCount\x12%\n" +
 	"\x0eidentity_count\x18\n" +
-	" \x01(\rR\ridentityCount\"\xe7\x01\n" +
+	" \x01(\rR\ridentityCount\x12=\n" +
+	"\fconnectivity\x18\v \x01(\v2\x19.holdfast.v1.ConnectivityR\fconnectivity\x12+\n" +
+	"\x11unhosted_services\x18\f \x03(\tR\x10unhostedServices\x124\n" +
+	"\x16unhosted_service_count\x18\r \x01(\rR\x14unhostedServiceCount\x12-\n" +
+	"\x12unenrolled_routers\x18\x0e \x03(\tR\x11unenrolledRouters\x126\n" +
+	"\x17unenrolled_router_count\x18\x0f \x01(\rR\x15unenrolledRouterCount\"\xbd\x03\n" +
+	"\fConnectivity\x124\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1e.holdfast.v1.ConnectivityStateR\x05state\x12\x18\n" +
+	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1b\n" +
+	"\tnext_step\x18\x03 \x01(\tR\bnextStep\x12!\n" +
+	"\frouter_count\x18\x04 \x01(\rR\vrouterCount\x12.\n" +
+	"\x13online_router_count\x18\x05 \x01(\rR\x11onlineRouterCount\x12#\n" +
+	"\rtransit_count\x18\x06 \x01(\rR\ftransitCount\x120\n" +
+	"\x14online_transit_count\x18\a \x01(\rR\x12onlineTransitCount\x122\n" +
+	"\x15isolated_router_count\x18\b \x01(\rR\x13isolatedRouterCount\x12.\n" +
+	"\x13online_device_count\x18\t \x01(\rR\x11onlineDeviceCount\x122\n" +
+	"\x15affected_device_count\x18\n" +
+	" \x01(\rR\x13affectedDeviceCount\"\xbd\x02\n" +
 	"\rRouterSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +
@@ -1132,7 +2176,10 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x06health\x18\x05 \x01(\x0e2\x19.holdfast.v1.RouterHealthR\x06health\x12\x1d\n" +
 	"\n" +
 	"link_count\x18\x06 \x01(\rR\tlinkCount\x12\"\n" +
-	"\rup_link_count\x18\a \x01(\rR\vupLinkCount\"\x95\x02\n" +
+	"\rup_link_count\x18\a \x01(\rR\vupLinkCount\x122\n" +
+	"\x15affected_device_count\x18\b \x01(\rR\x13affectedDeviceCount\x12 \n" +
+	"\flast_seen_ms\x18\t \x01(\x03R\n" +
+	"lastSeenMs\"\x95\x02\n" +
 	"\rRegionSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12C\n" +
 	"\x0ftransit_routers\x18\x02 \x03(\v2\x1a.holdfast.v1.RouterSummaryR\x0etransitRouters\x12*\n" +
@@ -1147,10 +2194,77 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\n" +
 	"link_count\x18\x03 \x01(\rR\tlinkCount\x12\"\n" +
 	"\rup_link_count\x18\x04 \x01(\rR\vupLinkCount\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"O\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x7f\n" +
 	"\x0eOfflineService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
-	"\x10terminator_count\x18\x02 \x01(\rR\x0fterminatorCount\"B\n" +
+	"\x10terminator_count\x18\x02 \x01(\rR\x0fterminatorCount\x12.\n" +
+	"\x05hosts\x18\x03 \x03(\v2\x18.holdfast.v1.ServiceHostR\x05hosts\"\xa0\x01\n" +
+	"\vServiceHost\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
+	"\arouters\x18\x03 \x03(\tR\arouters\x12\x16\n" +
+	"\x06online\x18\x04 \x01(\bR\x06online\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
+	"\tnext_step\x18\x06 \x01(\tR\bnextStep\"n\n" +
+	"\x05Grant\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\bpolicies\x18\x02 \x03(\tR\bpolicies\x12/\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x19.holdfast.v1.ServiceStateR\x05state\"d\n" +
+	"\x17DescribeIdentityRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x18\n" +
+	"\aservice\x18\x03 \x01(\tR\aservice\"\xdc\x02\n" +
+	"\x13IdentityDescription\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x121\n" +
+	"\bidentity\x18\x02 \x01(\v2\x15.holdfast.v1.IdentityR\bidentity\x12>\n" +
+	"\vexplanation\x18\x03 \x01(\v2\x1c.holdfast.v1.ExplainResponseR\vexplanation\x123\n" +
+	"\vdial_grants\x18\x04 \x03(\v2\x12.holdfast.v1.GrantR\n" +
+	"dialGrants\x12(\n" +
+	"\x10dial_grant_count\x18\x05 \x01(\rR\x0edialGrantCount\x123\n" +
+	"\vbind_grants\x18\x06 \x03(\v2\x12.holdfast.v1.GrantR\n" +
+	"bindGrants\x12(\n" +
+	"\x10bind_grant_count\x18\a \x01(\rR\x0ebindGrantCount\"I\n" +
+	"\x16DescribeServiceRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"\x9d\x03\n" +
+	"\x12ServiceDescription\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\tR\n" +
+	"controller\x12.\n" +
+	"\aservice\x18\x03 \x01(\v2\x14.holdfast.v1.ServiceR\aservice\x12/\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x19.holdfast.v1.ServiceStateR\x05state\x12.\n" +
+	"\x05hosts\x18\x05 \x03(\v2\x18.holdfast.v1.ServiceHostR\x05hosts\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x06 \x01(\rR\thostCount\x12*\n" +
+	"\x11online_host_count\x18\a \x01(\rR\x0fonlineHostCount\x12/\n" +
+	"\bpolicies\x18\b \x03(\v2\x13.holdfast.v1.PolicyR\bpolicies\x12!\n" +
+	"\fpolicy_count\x18\t \x01(\rR\vpolicyCount\x12!\n" +
+	"\fclient_count\x18\n" +
+	" \x01(\rR\vclientCount\"^\n" +
+	"\x15DescribeRouterRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\xb7\x03\n" +
+	"\x11RouterDescription\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\tR\n" +
+	"controller\x121\n" +
+	"\x06status\x18\x03 \x01(\v2\x19.holdfast.v1.RouterStatusR\x06status\x124\n" +
+	"\asummary\x18\x04 \x01(\v2\x1a.holdfast.v1.RouterSummaryR\asummary\x12-\n" +
+	"\x05links\x18\x05 \x03(\v2\x17.holdfast.v1.LinkStatusR\x05links\x12\x1d\n" +
+	"\n" +
+	"link_count\x18\x06 \x01(\rR\tlinkCount\x123\n" +
+	"\adevices\x18\a \x03(\v2\x19.holdfast.v1.DeviceStatusR\adevices\x12+\n" +
+	"\x11devices_truncated\x18\b \x01(\bR\x10devicesTruncated\x12.\n" +
+	"\bservices\x18\t \x03(\v2\x12.holdfast.v1.GrantR\bservices\x12#\n" +
+	"\rservice_count\x18\n" +
+	" \x01(\rR\fserviceCount\"\x9c\x01\n" +
+	"\x12ListEventsResponse\x12/\n" +
+	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12 \n" +
+	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x123\n" +
+	"\x15unreached_controllers\x18\x03 \x03(\tR\x14unreachedControllers\"B\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"X\n" +
@@ -1167,18 +2281,36 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x02 \x03(\tR\n" +
 	"attributes\x12\x14\n" +
-	"\x05flags\x18\x03 \x03(\tR\x05flags*~\n" +
+	"\x05flags\x18\x03 \x03(\tR\x05flags*\xb7\x01\n" +
+	"\x11ConnectivityState\x12\"\n" +
+	"\x1eCONNECTIVITY_STATE_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aCONNECTIVITY_STATE_WORKING\x10\x01\x12\x1e\n" +
+	"\x1aCONNECTIVITY_STATE_PARTIAL\x10\x02\x12\x1b\n" +
+	"\x17CONNECTIVITY_STATE_DOWN\x10\x03\x12!\n" +
+	"\x1dCONNECTIVITY_STATE_NO_ROUTERS\x10\x04*\xba\x01\n" +
 	"\fRouterHealth\x12\x1d\n" +
 	"\x19ROUTER_HEALTH_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14ROUTER_HEALTH_ONLINE\x10\x01\x12\x1a\n" +
 	"\x16ROUTER_HEALTH_DEGRADED\x10\x02\x12\x19\n" +
-	"\x15ROUTER_HEALTH_OFFLINE\x10\x032\xed\x01\n" +
+	"\x15ROUTER_HEALTH_OFFLINE\x10\x03\x12\x1a\n" +
+	"\x16ROUTER_HEALTH_ISOLATED\x10\x04\x12\x1e\n" +
+	"\x1aROUTER_HEALTH_NOT_ENROLLED\x10\x05*\x82\x01\n" +
+	"\fServiceState\x12\x1d\n" +
+	"\x19SERVICE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14SERVICE_STATE_ONLINE\x10\x01\x12\x19\n" +
+	"\x15SERVICE_STATE_OFFLINE\x10\x02\x12\x1e\n" +
+	"\x1aSERVICE_STATE_NEVER_HOSTED\x10\x032\xc1\x04\n" +
 	"\x0eConsoleService\x12M\n" +
 	"\n" +
 	"GetHistory\x12\x1e.holdfast.v1.GetHistoryRequest\x1a\x1f.holdfast.v1.GetHistoryResponse\x12I\n" +
 	"\n" +
 	"GetNetwork\x12\x1e.holdfast.v1.GetNetworkRequest\x1a\x1b.holdfast.v1.NetworkSummary\x12A\n" +
-	"\x06Search\x12\x1a.holdfast.v1.SearchRequest\x1a\x1b.holdfast.v1.SearchResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\x06Search\x12\x1a.holdfast.v1.SearchRequest\x1a\x1b.holdfast.v1.SearchResponse\x12Z\n" +
+	"\x10DescribeIdentity\x12$.holdfast.v1.DescribeIdentityRequest\x1a .holdfast.v1.IdentityDescription\x12W\n" +
+	"\x0fDescribeService\x12#.holdfast.v1.DescribeServiceRequest\x1a\x1f.holdfast.v1.ServiceDescription\x12T\n" +
+	"\x0eDescribeRouter\x12\".holdfast.v1.DescribeRouterRequest\x1a\x1e.holdfast.v1.RouterDescription\x12G\n" +
+	"\n" +
+	"ListEvents\x12\x18.holdfast.v1.AuditFilter\x1a\x1f.holdfast.v1.ListEventsResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_console_proto_rawDescOnce sync.Once
@@ -1192,54 +2324,101 @@ func file_holdfast_v1_api_console_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_console_proto_rawDescData
 }
 
-var file_holdfast_v1_api_console_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_holdfast_v1_api_console_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_holdfast_v1_api_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_holdfast_v1_api_console_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_holdfast_v1_api_console_proto_goTypes = []any{
-	(RouterHealth)(0),          // 0: holdfast.v1.RouterHealth
-	(*GetHistoryRequest)(nil),  // 1: holdfast.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil), // 2: holdfast.v1.GetHistoryResponse
-	(*ControllerHistory)(nil),  // 3: holdfast.v1.ControllerHistory
-	(*HistorySample)(nil),      // 4: holdfast.v1.HistorySample
-	(*OperationSample)(nil),    // 5: holdfast.v1.OperationSample
-	(*GetNetworkRequest)(nil),  // 6: holdfast.v1.GetNetworkRequest
-	(*NetworkSummary)(nil),     // 7: holdfast.v1.NetworkSummary
-	(*RouterSummary)(nil),      // 8: holdfast.v1.RouterSummary
-	(*RegionSummary)(nil),      // 9: holdfast.v1.RegionSummary
-	(*RegionLink)(nil),         // 10: holdfast.v1.RegionLink
-	(*OfflineService)(nil),     // 11: holdfast.v1.OfflineService
-	(*SearchRequest)(nil),      // 12: holdfast.v1.SearchRequest
-	(*SearchResponse)(nil),     // 13: holdfast.v1.SearchResponse
-	(*SearchGroup)(nil),        // 14: holdfast.v1.SearchGroup
-	(*SearchMatch)(nil),        // 15: holdfast.v1.SearchMatch
-	nil,                        // 16: holdfast.v1.GetHistoryRequest.AfterMsEntry
-	(Kind)(0),                  // 17: holdfast.v1.Kind
+	(ConnectivityState)(0),          // 0: holdfast.v1.ConnectivityState
+	(RouterHealth)(0),               // 1: holdfast.v1.RouterHealth
+	(ServiceState)(0),               // 2: holdfast.v1.ServiceState
+	(*GetHistoryRequest)(nil),       // 3: holdfast.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),      // 4: holdfast.v1.GetHistoryResponse
+	(*ControllerHistory)(nil),       // 5: holdfast.v1.ControllerHistory
+	(*HistorySample)(nil),           // 6: holdfast.v1.HistorySample
+	(*OperationSample)(nil),         // 7: holdfast.v1.OperationSample
+	(*GetNetworkRequest)(nil),       // 8: holdfast.v1.GetNetworkRequest
+	(*NetworkSummary)(nil),          // 9: holdfast.v1.NetworkSummary
+	(*Connectivity)(nil),            // 10: holdfast.v1.Connectivity
+	(*RouterSummary)(nil),           // 11: holdfast.v1.RouterSummary
+	(*RegionSummary)(nil),           // 12: holdfast.v1.RegionSummary
+	(*RegionLink)(nil),              // 13: holdfast.v1.RegionLink
+	(*OfflineService)(nil),          // 14: holdfast.v1.OfflineService
+	(*ServiceHost)(nil),             // 15: holdfast.v1.ServiceHost
+	(*Grant)(nil),                   // 16: holdfast.v1.Grant
+	(*DescribeIdentityRequest)(nil), // 17: holdfast.v1.DescribeIdentityRequest
+	(*IdentityDescription)(nil),     // 18: holdfast.v1.IdentityDescription
+	(*DescribeServiceRequest)(nil),  // 19: holdfast.v1.DescribeServiceRequest
+	(*ServiceDescription)(nil),      // 20: holdfast.v1.ServiceDescription
+	(*DescribeRouterRequest)(nil),   // 21: holdfast.v1.DescribeRouterRequest
+	(*RouterDescription)(nil),       // 22: holdfast.v1.RouterDescription
+	(*ListEventsResponse)(nil),      // 23: holdfast.v1.ListEventsResponse
+	(*SearchRequest)(nil),           // 24: holdfast.v1.SearchRequest
+	(*SearchResponse)(nil),          // 25: holdfast.v1.SearchResponse
+	(*SearchGroup)(nil),             // 26: holdfast.v1.SearchGroup
+	(*SearchMatch)(nil),             // 27: holdfast.v1.SearchMatch
+	nil,                             // 28: holdfast.v1.GetHistoryRequest.AfterMsEntry
+	(*Identity)(nil),                // 29: holdfast.v1.Identity
+	(*ExplainResponse)(nil),         // 30: holdfast.v1.ExplainResponse
+	(*Service)(nil),                 // 31: holdfast.v1.Service
+	(*Policy)(nil),                  // 32: holdfast.v1.Policy
+	(*RouterStatus)(nil),            // 33: holdfast.v1.RouterStatus
+	(*LinkStatus)(nil),              // 34: holdfast.v1.LinkStatus
+	(*DeviceStatus)(nil),            // 35: holdfast.v1.DeviceStatus
+	(*AuditEvent)(nil),              // 36: holdfast.v1.AuditEvent
+	(Kind)(0),                       // 37: holdfast.v1.Kind
+	(*AuditFilter)(nil),             // 38: holdfast.v1.AuditFilter
 }
 var file_holdfast_v1_api_console_proto_depIdxs = []int32{
-	16, // 0: holdfast.v1.GetHistoryRequest.after_ms:type_name -> holdfast.v1.GetHistoryRequest.AfterMsEntry
-	3,  // 1: holdfast.v1.GetHistoryResponse.histories:type_name -> holdfast.v1.ControllerHistory
-	4,  // 2: holdfast.v1.ControllerHistory.samples:type_name -> holdfast.v1.HistorySample
-	5,  // 3: holdfast.v1.HistorySample.login:type_name -> holdfast.v1.OperationSample
-	5,  // 4: holdfast.v1.HistorySample.dial:type_name -> holdfast.v1.OperationSample
-	9,  // 5: holdfast.v1.NetworkSummary.regions:type_name -> holdfast.v1.RegionSummary
-	10, // 6: holdfast.v1.NetworkSummary.links:type_name -> holdfast.v1.RegionLink
-	8,  // 7: holdfast.v1.NetworkSummary.faulty_routers:type_name -> holdfast.v1.RouterSummary
-	11, // 8: holdfast.v1.NetworkSummary.offline_services:type_name -> holdfast.v1.OfflineService
-	0,  // 9: holdfast.v1.RouterSummary.health:type_name -> holdfast.v1.RouterHealth
-	8,  // 10: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
-	14, // 11: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
-	17, // 12: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
-	15, // 13: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
-	1,  // 14: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
-	6,  // 15: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
-	12, // 16: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
-	2,  // 17: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
-	7,  // 18: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
-	13, // 19: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
-	17, // [17:20] is the sub-list for method output_type
-	14, // [14:17] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	28, // 0: holdfast.v1.GetHistoryRequest.after_ms:type_name -> holdfast.v1.GetHistoryRequest.AfterMsEntry
+	5,  // 1: holdfast.v1.GetHistoryResponse.histories:type_name -> holdfast.v1.ControllerHistory
+	6,  // 2: holdfast.v1.ControllerHistory.samples:type_name -> holdfast.v1.HistorySample
+	7,  // 3: holdfast.v1.HistorySample.login:type_name -> holdfast.v1.OperationSample
+	7,  // 4: holdfast.v1.HistorySample.dial:type_name -> holdfast.v1.OperationSample
+	12, // 5: holdfast.v1.NetworkSummary.regions:type_name -> holdfast.v1.RegionSummary
+	13, // 6: holdfast.v1.NetworkSummary.links:type_name -> holdfast.v1.RegionLink
+	11, // 7: holdfast.v1.NetworkSummary.faulty_routers:type_name -> holdfast.v1.RouterSummary
+	14, // 8: holdfast.v1.NetworkSummary.offline_services:type_name -> holdfast.v1.OfflineService
+	10, // 9: holdfast.v1.NetworkSummary.connectivity:type_name -> holdfast.v1.Connectivity
+	0,  // 10: holdfast.v1.Connectivity.state:type_name -> holdfast.v1.ConnectivityState
+	1,  // 11: holdfast.v1.RouterSummary.health:type_name -> holdfast.v1.RouterHealth
+	11, // 12: holdfast.v1.RegionSummary.transit_routers:type_name -> holdfast.v1.RouterSummary
+	15, // 13: holdfast.v1.OfflineService.hosts:type_name -> holdfast.v1.ServiceHost
+	2,  // 14: holdfast.v1.Grant.state:type_name -> holdfast.v1.ServiceState
+	29, // 15: holdfast.v1.IdentityDescription.identity:type_name -> holdfast.v1.Identity
+	30, // 16: holdfast.v1.IdentityDescription.explanation:type_name -> holdfast.v1.ExplainResponse
+	16, // 17: holdfast.v1.IdentityDescription.dial_grants:type_name -> holdfast.v1.Grant
+	16, // 18: holdfast.v1.IdentityDescription.bind_grants:type_name -> holdfast.v1.Grant
+	31, // 19: holdfast.v1.ServiceDescription.service:type_name -> holdfast.v1.Service
+	2,  // 20: holdfast.v1.ServiceDescription.state:type_name -> holdfast.v1.ServiceState
+	15, // 21: holdfast.v1.ServiceDescription.hosts:type_name -> holdfast.v1.ServiceHost
+	32, // 22: holdfast.v1.ServiceDescription.policies:type_name -> holdfast.v1.Policy
+	33, // 23: holdfast.v1.RouterDescription.status:type_name -> holdfast.v1.RouterStatus
+	11, // 24: holdfast.v1.RouterDescription.summary:type_name -> holdfast.v1.RouterSummary
+	34, // 25: holdfast.v1.RouterDescription.links:type_name -> holdfast.v1.LinkStatus
+	35, // 26: holdfast.v1.RouterDescription.devices:type_name -> holdfast.v1.DeviceStatus
+	16, // 27: holdfast.v1.RouterDescription.services:type_name -> holdfast.v1.Grant
+	36, // 28: holdfast.v1.ListEventsResponse.events:type_name -> holdfast.v1.AuditEvent
+	26, // 29: holdfast.v1.SearchResponse.groups:type_name -> holdfast.v1.SearchGroup
+	37, // 30: holdfast.v1.SearchGroup.kind:type_name -> holdfast.v1.Kind
+	27, // 31: holdfast.v1.SearchGroup.matches:type_name -> holdfast.v1.SearchMatch
+	3,  // 32: holdfast.v1.ConsoleService.GetHistory:input_type -> holdfast.v1.GetHistoryRequest
+	8,  // 33: holdfast.v1.ConsoleService.GetNetwork:input_type -> holdfast.v1.GetNetworkRequest
+	24, // 34: holdfast.v1.ConsoleService.Search:input_type -> holdfast.v1.SearchRequest
+	17, // 35: holdfast.v1.ConsoleService.DescribeIdentity:input_type -> holdfast.v1.DescribeIdentityRequest
+	19, // 36: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
+	21, // 37: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
+	38, // 38: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
+	4,  // 39: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
+	9,  // 40: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
+	25, // 41: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
+	18, // 42: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
+	20, // 43: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
+	22, // 44: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
+	23, // 45: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
+	39, // [39:46] is the sub-list for method output_type
+	32, // [32:39] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_console_proto_init() }
@@ -1247,14 +2426,17 @@ func file_holdfast_v1_api_console_proto_init() {
 	if File_holdfast_v1_api_console_proto != nil {
 		return
 	}
+	file_holdfast_v1_api_cluster_proto_init()
+	file_holdfast_v1_api_config_proto_init()
+	file_holdfast_v1_api_runtime_proto_init()
 	file_holdfast_v1_config_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_console_proto_rawDesc), len(file_holdfast_v1_api_console_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   16,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -160,12 +160,18 @@ type RouterStatus struct {
 	// Whether the router is connected to this controller or has a link to one that is.
 	Online bool `protobuf:"varint,2,opt,name=online,proto3" json:"online,omitempty"`
 	// Whether the router is connected to this controller.
-	Connected     bool   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
-	Address       string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	CircuitCount  uint32 `protobuf:"varint,5,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
-	DeviceCount   uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Connected    bool   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
+	Address      string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	CircuitCount uint32 `protobuf:"varint,5,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
+	DeviceCount  uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// The release that the router last announced.
+	Version string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	// Cluster time at which the controller last heard the router, or 0.
+	LastSeenMs int64 `protobuf:"varint,8,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
+	// Where a second process with the router's key was refused in the last minute.
+	DuplicateAddress string `protobuf:"bytes,9,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RouterStatus) Reset() {
@@ -240,6 +246,292 @@ func (x *RouterStatus) GetDeviceCount() uint32 {
 	return 0
 }
 
+func (x *RouterStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *RouterStatus) GetLastSeenMs() int64 {
+	if x != nil {
+		return x.LastSeenMs
+	}
+	return 0
+}
+
+func (x *RouterStatus) GetDuplicateAddress() string {
+	if x != nil {
+		return x.DuplicateAddress
+	}
+	return ""
+}
+
+type ListDevicesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only this identity.
+	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MinIndex uint64 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// Applies to the configuration only.
+	Linearizable bool `protobuf:"varint,3,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// 0 and any greater number mean 20,000.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, only names that sort after it.
+	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, only devices that are connected to this router, or were last seen there.
+	Router        string `protobuf:"bytes,6,opt,name=router,proto3" json:"router,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDevicesRequest) Reset() {
+	*x = ListDevicesRequest{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDevicesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDevicesRequest) ProtoMessage() {}
+
+func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
+func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListDevicesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListDevicesRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ListDevicesRequest) GetLinearizable() bool {
+	if x != nil {
+		return x.Linearizable
+	}
+	return false
+}
+
+func (x *ListDevicesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListDevicesRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListDevicesRequest) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+type ListDevicesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Devices       []*DeviceStatus        `protobuf:"bytes,2,rep,name=devices,proto3" json:"devices,omitempty"`
+	Truncated     bool                   `protobuf:"varint,3,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDevicesResponse) Reset() {
+	*x = ListDevicesResponse{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDevicesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDevicesResponse) ProtoMessage() {}
+
+func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
+func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListDevicesResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ListDevicesResponse) GetDevices() []*DeviceStatus {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *ListDevicesResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+// DeviceStatus is the presence of the holder of an identity's enrolled key.
+type DeviceStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Whether it is connected to a router that is online.
+	Online bool `protobuf:"varint,2,opt,name=online,proto3" json:"online,omitempty"`
+	// The routers that it is connected to. If it is offline, the last one.
+	Routers       []string `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
+	SourceAddress string   `protobuf:"bytes,4,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
+	Version       string   `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// Cluster time, or 0 if it was never seen.
+	LastSeenMs int64 `protobuf:"varint,6,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
+	// When its session ends or ended, or 0.
+	SessionExpiryMs int64 `protobuf:"varint,7,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
+	// Whether it was connected when the controller last heard its router, which
+	// has no control connection now. If it is not online either, that router is offline.
+	Stale bool `protobuf:"varint,8,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Cluster time of the newest information. Of two controllers' answers, the later one holds.
+	ObservedMs    int64 `protobuf:"varint,9,opt,name=observed_ms,json=observedMs,proto3" json:"observed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceStatus) Reset() {
+	*x = DeviceStatus{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceStatus) ProtoMessage() {}
+
+func (x *DeviceStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceStatus.ProtoReflect.Descriptor instead.
+func (*DeviceStatus) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DeviceStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeviceStatus) GetOnline() bool {
+	if x != nil {
+		return x.Online
+	}
+	return false
+}
+
+func (x *DeviceStatus) GetRouters() []string {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
+}
+
+func (x *DeviceStatus) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
+func (x *DeviceStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *DeviceStatus) GetLastSeenMs() int64 {
+	if x != nil {
+		return x.LastSeenMs
+	}
+	return 0
+}
+
+func (x *DeviceStatus) GetSessionExpiryMs() int64 {
+	if x != nil {
+		return x.SessionExpiryMs
+	}
+	return 0
+}
+
+func (x *DeviceStatus) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *DeviceStatus) GetObservedMs() int64 {
+	if x != nil {
+		return x.ObservedMs
+	}
+	return 0
+}
+
 type ListTerminatorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -251,7 +543,7 @@ type ListTerminatorsResponse struct {
 
 func (x *ListTerminatorsResponse) Reset() {
 	*x = ListTerminatorsResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +555,7 @@ func (x *ListTerminatorsResponse) String() string {
 func (*ListTerminatorsResponse) ProtoMessage() {}
 
 func (x *ListTerminatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +568,7 @@ func (x *ListTerminatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTerminatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListTerminatorsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListTerminatorsResponse) GetIndex() uint64 {
@@ -323,7 +615,7 @@ type TerminatorStatus struct {
 
 func (x *TerminatorStatus) Reset() {
 	*x = TerminatorStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +627,7 @@ func (x *TerminatorStatus) String() string {
 func (*TerminatorStatus) ProtoMessage() {}
 
 func (x *TerminatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +640,7 @@ func (x *TerminatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatorStatus.ProtoReflect.Descriptor instead.
 func (*TerminatorStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TerminatorStatus) GetName() string {
@@ -439,7 +731,7 @@ type ListLinksResponse struct {
 
 func (x *ListLinksResponse) Reset() {
 	*x = ListLinksResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +743,7 @@ func (x *ListLinksResponse) String() string {
 func (*ListLinksResponse) ProtoMessage() {}
 
 func (x *ListLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +756,7 @@ func (x *ListLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinksResponse.ProtoReflect.Descriptor instead.
 func (*ListLinksResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListLinksResponse) GetIndex() uint64 {
@@ -502,7 +794,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +806,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +819,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkStatus) GetName() string {
@@ -576,7 +868,7 @@ type ListCircuitsResponse struct {
 
 func (x *ListCircuitsResponse) Reset() {
 	*x = ListCircuitsResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +880,7 @@ func (x *ListCircuitsResponse) String() string {
 func (*ListCircuitsResponse) ProtoMessage() {}
 
 func (x *ListCircuitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +893,7 @@ func (x *ListCircuitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCircuitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCircuitsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListCircuitsResponse) GetIndex() uint64 {
@@ -643,7 +935,7 @@ type CircuitStatus struct {
 
 func (x *CircuitStatus) Reset() {
 	*x = CircuitStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +947,7 @@ func (x *CircuitStatus) String() string {
 func (*CircuitStatus) ProtoMessage() {}
 
 func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +960,7 @@ func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitStatus.ProtoReflect.Descriptor instead.
 func (*CircuitStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CircuitStatus) GetId() string {
@@ -733,14 +1025,41 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x13ListRoutersResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x123\n" +
 	"\arouters\x18\x02 \x03(\v2\x19.holdfast.v1.RouterStatusR\arouters\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xd3\x01\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xbc\x02\n" +
 	"\fRouterStatus\x12+\n" +
 	"\x06router\x18\x01 \x01(\v2\x13.holdfast.v1.RouterR\x06router\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rcircuit_count\x18\x05 \x01(\rR\fcircuitCount\x12!\n" +
-	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\"\x8e\x01\n" +
+	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x12\x18\n" +
+	"\aversion\x18\a \x01(\tR\aversion\x12 \n" +
+	"\flast_seen_ms\x18\b \x01(\x03R\n" +
+	"lastSeenMs\x12+\n" +
+	"\x11duplicate_address\x18\t \x01(\tR\x10duplicateAddress\"\xad\x01\n" +
+	"\x12ListDevicesRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\"\n" +
+	"\flinearizable\x18\x03 \x01(\bR\flinearizable\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\tR\x05after\x12\x16\n" +
+	"\x06router\x18\x06 \x01(\tR\x06router\"~\n" +
+	"\x13ListDevicesResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x123\n" +
+	"\adevices\x18\x02 \x03(\v2\x19.holdfast.v1.DeviceStatusR\adevices\x12\x1c\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\x9a\x02\n" +
+	"\fDeviceStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06online\x18\x02 \x01(\bR\x06online\x12\x18\n" +
+	"\arouters\x18\x03 \x03(\tR\arouters\x12%\n" +
+	"\x0esource_address\x18\x04 \x01(\tR\rsourceAddress\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\tR\aversion\x12 \n" +
+	"\flast_seen_ms\x18\x06 \x01(\x03R\n" +
+	"lastSeenMs\x12*\n" +
+	"\x11session_expiry_ms\x18\a \x01(\x03R\x0fsessionExpiryMs\x12\x14\n" +
+	"\x05stale\x18\b \x01(\bR\x05stale\x12\x1f\n" +
+	"\vobserved_ms\x18\t \x01(\x03R\n" +
+	"observedMs\"\x8e\x01\n" +
 	"\x17ListTerminatorsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12?\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1d.holdfast.v1.TerminatorStatusR\vterminators\x12\x1c\n" +
@@ -782,12 +1101,13 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04path\x18\x05 \x03(\tR\x04path\x12\x1a\n" +
 	"\bidentity\x18\x06 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04host\x18\a \x01(\tR\x04host2\xde\x02\n" +
+	"\x04host\x18\a \x01(\tR\x04host2\xb0\x03\n" +
 	"\x0eRuntimeService\x12P\n" +
 	"\vListRouters\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a .holdfast.v1.ListRoutersResponse\x12X\n" +
 	"\x0fListTerminators\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a$.holdfast.v1.ListTerminatorsResponse\x12L\n" +
 	"\tListLinks\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a\x1e.holdfast.v1.ListLinksResponse\x12R\n" +
-	"\fListCircuits\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a!.holdfast.v1.ListCircuitsResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\fListCircuits\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a!.holdfast.v1.ListCircuitsResponse\x12P\n" +
+	"\vListDevices\x12\x1f.holdfast.v1.ListDevicesRequest\x1a .holdfast.v1.ListDevicesResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_runtime_proto_rawDescOnce sync.Once
@@ -801,40 +1121,46 @@ func file_holdfast_v1_api_runtime_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_runtime_proto_rawDescData
 }
 
-var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_holdfast_v1_api_runtime_proto_goTypes = []any{
 	(*ListRuntimeRequest)(nil),      // 0: holdfast.v1.ListRuntimeRequest
 	(*ListRoutersResponse)(nil),     // 1: holdfast.v1.ListRoutersResponse
 	(*RouterStatus)(nil),            // 2: holdfast.v1.RouterStatus
-	(*ListTerminatorsResponse)(nil), // 3: holdfast.v1.ListTerminatorsResponse
-	(*TerminatorStatus)(nil),        // 4: holdfast.v1.TerminatorStatus
-	(*ListLinksResponse)(nil),       // 5: holdfast.v1.ListLinksResponse
-	(*LinkStatus)(nil),              // 6: holdfast.v1.LinkStatus
-	(*ListCircuitsResponse)(nil),    // 7: holdfast.v1.ListCircuitsResponse
-	(*CircuitStatus)(nil),           // 8: holdfast.v1.CircuitStatus
-	(*Router)(nil),                  // 9: holdfast.v1.Router
-	(Precedence)(0),                 // 10: holdfast.v1.Precedence
+	(*ListDevicesRequest)(nil),      // 3: holdfast.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),     // 4: holdfast.v1.ListDevicesResponse
+	(*DeviceStatus)(nil),            // 5: holdfast.v1.DeviceStatus
+	(*ListTerminatorsResponse)(nil), // 6: holdfast.v1.ListTerminatorsResponse
+	(*TerminatorStatus)(nil),        // 7: holdfast.v1.TerminatorStatus
+	(*ListLinksResponse)(nil),       // 8: holdfast.v1.ListLinksResponse
+	(*LinkStatus)(nil),              // 9: holdfast.v1.LinkStatus
+	(*ListCircuitsResponse)(nil),    // 10: holdfast.v1.ListCircuitsResponse
+	(*CircuitStatus)(nil),           // 11: holdfast.v1.CircuitStatus
+	(*Router)(nil),                  // 12: holdfast.v1.Router
+	(Precedence)(0),                 // 13: holdfast.v1.Precedence
 }
 var file_holdfast_v1_api_runtime_proto_depIdxs = []int32{
 	2,  // 0: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
-	9,  // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
-	4,  // 2: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
-	10, // 3: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
-	6,  // 4: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
-	8,  // 5: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
-	0,  // 6: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
-	0,  // 7: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
-	0,  // 8: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
-	0,  // 9: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
-	1,  // 10: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
-	3,  // 11: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
-	5,  // 12: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
-	7,  // 13: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
+	5,  // 2: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
+	7,  // 3: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
+	13, // 4: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
+	9,  // 5: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
+	11, // 6: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
+	0,  // 7: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
+	0,  // 8: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
+	0,  // 9: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
+	0,  // 10: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
+	3,  // 11: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
+	1,  // 12: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
+	6,  // 13: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
+	8,  // 14: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
+	10, // 15: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
+	4,  // 16: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_runtime_proto_init() }
@@ -849,7 +1175,7 @@ func file_holdfast_v1_api_runtime_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_runtime_proto_rawDesc), len(file_holdfast_v1_api_runtime_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -55,6 +55,9 @@ const (
 	// ClusterServiceWatchAuditProcedure is the fully-qualified name of the ClusterService's WatchAudit
 	// RPC.
 	ClusterServiceWatchAuditProcedure = "/holdfast.v1.ClusterService/WatchAudit"
+	// ClusterServiceReadAuditProcedure is the fully-qualified name of the ClusterService's ReadAudit
+	// RPC.
+	ClusterServiceReadAuditProcedure = "/holdfast.v1.ClusterService/ReadAudit"
 	// LocalServiceRecoverProcedure is the fully-qualified name of the LocalService's Recover RPC.
 	LocalServiceRecoverProcedure = "/holdfast.v1.LocalService/Recover"
 	// LocalServiceTrustDiskProcedure is the fully-qualified name of the LocalService's TrustDisk RPC.
@@ -77,6 +80,8 @@ type ClusterServiceClient interface {
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 	// Streams this controller's audit events from now on.
 	WatchAudit(context.Context, *v1.WatchAuditRequest) (*connect.ServerStreamForClient[v1.AuditEvent], error)
+	// Streams this controller's stored audit events, its new ones, or both.
+	ReadAudit(context.Context, *v1.ReadAuditRequest) (*connect.ServerStreamForClient[v1.AuditBatch], error)
 }
 
 // NewClusterServiceClient constructs a client for the holdfast.v1.ClusterService service. By
@@ -126,6 +131,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("WatchAudit")),
 			connect.WithClientOptions(opts...),
 		),
+		readAudit: connect.NewClient[v1.ReadAuditRequest, v1.AuditBatch](
+			httpClient,
+			baseURL+ClusterServiceReadAuditProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ReadAudit")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -137,6 +148,7 @@ type clusterServiceClient struct {
 	rotateSigningKey *connect.Client[v1.RotateSigningKeyRequest, v1.RotateSigningKeyResponse]
 	backup           *connect.Client[v1.BackupRequest, v1.BackupChunk]
 	watchAudit       *connect.Client[v1.WatchAuditRequest, v1.AuditEvent]
+	readAudit        *connect.Client[v1.ReadAuditRequest, v1.AuditBatch]
 }
 
 // GetStatus calls holdfast.v1.ClusterService.GetStatus.
@@ -185,6 +197,11 @@ func (c *clusterServiceClient) WatchAudit(ctx context.Context, req *v1.WatchAudi
 	return c.watchAudit.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ReadAudit calls holdfast.v1.ClusterService.ReadAudit.
+func (c *clusterServiceClient) ReadAudit(ctx context.Context, req *v1.ReadAuditRequest) (*connect.ServerStreamForClient[v1.AuditBatch], error) {
+	return c.readAudit.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ClusterServiceHandler is an implementation of the holdfast.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// Works without quorum, and at any lease age.
@@ -198,6 +215,8 @@ type ClusterServiceHandler interface {
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupChunk]) error
 	// Streams this controller's audit events from now on.
 	WatchAudit(context.Context, *v1.WatchAuditRequest, *connect.ServerStream[v1.AuditEvent]) error
+	// Streams this controller's stored audit events, its new ones, or both.
+	ReadAudit(context.Context, *v1.ReadAuditRequest, *connect.ServerStream[v1.AuditBatch]) error
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -243,6 +262,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("WatchAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceReadAuditHandler := connect.NewServerStreamHandlerSimple(
+		ClusterServiceReadAuditProcedure,
+		svc.ReadAudit,
+		connect.WithSchema(clusterServiceMethods.ByName("ReadAudit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceGetStatusProcedure:
@@ -257,6 +282,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceBackupHandler.ServeHTTP(w, r)
 		case ClusterServiceWatchAuditProcedure:
 			clusterServiceWatchAuditHandler.ServeHTTP(w, r)
+		case ClusterServiceReadAuditProcedure:
+			clusterServiceReadAuditHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -288,6 +315,10 @@ func (UnimplementedClusterServiceHandler) Backup(context.Context, *v1.BackupRequ
 
 func (UnimplementedClusterServiceHandler) WatchAudit(context.Context, *v1.WatchAuditRequest, *connect.ServerStream[v1.AuditEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.WatchAudit is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ReadAudit(context.Context, *v1.ReadAuditRequest, *connect.ServerStream[v1.AuditBatch]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ClusterService.ReadAudit is not implemented"))
 }
 
 // LocalServiceClient is a client for the holdfast.v1.LocalService service.

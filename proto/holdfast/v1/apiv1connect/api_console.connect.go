@@ -44,6 +44,18 @@ const (
 	ConsoleServiceGetNetworkProcedure = "/holdfast.v1.ConsoleService/GetNetwork"
 	// ConsoleServiceSearchProcedure is the fully-qualified name of the ConsoleService's Search RPC.
 	ConsoleServiceSearchProcedure = "/holdfast.v1.ConsoleService/Search"
+	// ConsoleServiceDescribeIdentityProcedure is the fully-qualified name of the ConsoleService's
+	// DescribeIdentity RPC.
+	ConsoleServiceDescribeIdentityProcedure = "/holdfast.v1.ConsoleService/DescribeIdentity"
+	// ConsoleServiceDescribeServiceProcedure is the fully-qualified name of the ConsoleService's
+	// DescribeService RPC.
+	ConsoleServiceDescribeServiceProcedure = "/holdfast.v1.ConsoleService/DescribeService"
+	// ConsoleServiceDescribeRouterProcedure is the fully-qualified name of the ConsoleService's
+	// DescribeRouter RPC.
+	ConsoleServiceDescribeRouterProcedure = "/holdfast.v1.ConsoleService/DescribeRouter"
+	// ConsoleServiceListEventsProcedure is the fully-qualified name of the ConsoleService's ListEvents
+	// RPC.
+	ConsoleServiceListEventsProcedure = "/holdfast.v1.ConsoleService/ListEvents"
 )
 
 // ConsoleServiceClient is a client for the holdfast.v1.ConsoleService service.
@@ -54,6 +66,12 @@ type ConsoleServiceClient interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.NetworkSummary, error)
 	// A local read.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
+	// The next three are local reads, and return NOT_FOUND for an unknown name.
+	DescribeIdentity(context.Context, *v1.DescribeIdentityRequest) (*v1.IdentityDescription, error)
+	DescribeService(context.Context, *v1.DescribeServiceRequest) (*v1.ServiceDescription, error)
+	DescribeRouter(context.Context, *v1.DescribeRouterRequest) (*v1.RouterDescription, error)
+	// Returns the newest stored audit events: 50 unless the filter has a limit. A local read.
+	ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error)
 }
 
 // NewConsoleServiceClient constructs a client for the holdfast.v1.ConsoleService service. By
@@ -85,14 +103,42 @@ func NewConsoleServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(consoleServiceMethods.ByName("Search")),
 			connect.WithClientOptions(opts...),
 		),
+		describeIdentity: connect.NewClient[v1.DescribeIdentityRequest, v1.IdentityDescription](
+			httpClient,
+			baseURL+ConsoleServiceDescribeIdentityProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("DescribeIdentity")),
+			connect.WithClientOptions(opts...),
+		),
+		describeService: connect.NewClient[v1.DescribeServiceRequest, v1.ServiceDescription](
+			httpClient,
+			baseURL+ConsoleServiceDescribeServiceProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("DescribeService")),
+			connect.WithClientOptions(opts...),
+		),
+		describeRouter: connect.NewClient[v1.DescribeRouterRequest, v1.RouterDescription](
+			httpClient,
+			baseURL+ConsoleServiceDescribeRouterProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("DescribeRouter")),
+			connect.WithClientOptions(opts...),
+		),
+		listEvents: connect.NewClient[v1.AuditFilter, v1.ListEventsResponse](
+			httpClient,
+			baseURL+ConsoleServiceListEventsProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("ListEvents")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // consoleServiceClient implements ConsoleServiceClient.
 type consoleServiceClient struct {
-	getHistory *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
-	getNetwork *connect.Client[v1.GetNetworkRequest, v1.NetworkSummary]
-	search     *connect.Client[v1.SearchRequest, v1.SearchResponse]
+	getHistory       *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
+	getNetwork       *connect.Client[v1.GetNetworkRequest, v1.NetworkSummary]
+	search           *connect.Client[v1.SearchRequest, v1.SearchResponse]
+	describeIdentity *connect.Client[v1.DescribeIdentityRequest, v1.IdentityDescription]
+	describeService  *connect.Client[v1.DescribeServiceRequest, v1.ServiceDescription]
+	describeRouter   *connect.Client[v1.DescribeRouterRequest, v1.RouterDescription]
+	listEvents       *connect.Client[v1.AuditFilter, v1.ListEventsResponse]
 }
 
 // GetHistory calls holdfast.v1.ConsoleService.GetHistory.
@@ -122,6 +168,42 @@ func (c *consoleServiceClient) Search(ctx context.Context, req *v1.SearchRequest
 	return nil, err
 }
 
+// DescribeIdentity calls holdfast.v1.ConsoleService.DescribeIdentity.
+func (c *consoleServiceClient) DescribeIdentity(ctx context.Context, req *v1.DescribeIdentityRequest) (*v1.IdentityDescription, error) {
+	response, err := c.describeIdentity.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DescribeService calls holdfast.v1.ConsoleService.DescribeService.
+func (c *consoleServiceClient) DescribeService(ctx context.Context, req *v1.DescribeServiceRequest) (*v1.ServiceDescription, error) {
+	response, err := c.describeService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DescribeRouter calls holdfast.v1.ConsoleService.DescribeRouter.
+func (c *consoleServiceClient) DescribeRouter(ctx context.Context, req *v1.DescribeRouterRequest) (*v1.RouterDescription, error) {
+	response, err := c.describeRouter.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEvents calls holdfast.v1.ConsoleService.ListEvents.
+func (c *consoleServiceClient) ListEvents(ctx context.Context, req *v1.AuditFilter) (*v1.ListEventsResponse, error) {
+	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConsoleServiceHandler is an implementation of the holdfast.v1.ConsoleService service.
 type ConsoleServiceHandler interface {
 	// Works without quorum, and at any lease age.
@@ -130,6 +212,12 @@ type ConsoleServiceHandler interface {
 	GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.NetworkSummary, error)
 	// A local read.
 	Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error)
+	// The next three are local reads, and return NOT_FOUND for an unknown name.
+	DescribeIdentity(context.Context, *v1.DescribeIdentityRequest) (*v1.IdentityDescription, error)
+	DescribeService(context.Context, *v1.DescribeServiceRequest) (*v1.ServiceDescription, error)
+	DescribeRouter(context.Context, *v1.DescribeRouterRequest) (*v1.RouterDescription, error)
+	// Returns the newest stored audit events: 50 unless the filter has a limit. A local read.
+	ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error)
 }
 
 // NewConsoleServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -157,6 +245,30 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 		connect.WithSchema(consoleServiceMethods.ByName("Search")),
 		connect.WithHandlerOptions(opts...),
 	)
+	consoleServiceDescribeIdentityHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceDescribeIdentityProcedure,
+		svc.DescribeIdentity,
+		connect.WithSchema(consoleServiceMethods.ByName("DescribeIdentity")),
+		connect.WithHandlerOptions(opts...),
+	)
+	consoleServiceDescribeServiceHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceDescribeServiceProcedure,
+		svc.DescribeService,
+		connect.WithSchema(consoleServiceMethods.ByName("DescribeService")),
+		connect.WithHandlerOptions(opts...),
+	)
+	consoleServiceDescribeRouterHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceDescribeRouterProcedure,
+		svc.DescribeRouter,
+		connect.WithSchema(consoleServiceMethods.ByName("DescribeRouter")),
+		connect.WithHandlerOptions(opts...),
+	)
+	consoleServiceListEventsHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(consoleServiceMethods.ByName("ListEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ConsoleService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ConsoleServiceGetHistoryProcedure:
@@ -165,6 +277,14 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 			consoleServiceGetNetworkHandler.ServeHTTP(w, r)
 		case ConsoleServiceSearchProcedure:
 			consoleServiceSearchHandler.ServeHTTP(w, r)
+		case ConsoleServiceDescribeIdentityProcedure:
+			consoleServiceDescribeIdentityHandler.ServeHTTP(w, r)
+		case ConsoleServiceDescribeServiceProcedure:
+			consoleServiceDescribeServiceHandler.ServeHTTP(w, r)
+		case ConsoleServiceDescribeRouterProcedure:
+			consoleServiceDescribeRouterHandler.ServeHTTP(w, r)
+		case ConsoleServiceListEventsProcedure:
+			consoleServiceListEventsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -184,4 +304,20 @@ func (UnimplementedConsoleServiceHandler) GetNetwork(context.Context, *v1.GetNet
 
 func (UnimplementedConsoleServiceHandler) Search(context.Context, *v1.SearchRequest) (*v1.SearchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.Search is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) DescribeIdentity(context.Context, *v1.DescribeIdentityRequest) (*v1.IdentityDescription, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.DescribeIdentity is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) DescribeService(context.Context, *v1.DescribeServiceRequest) (*v1.ServiceDescription, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.DescribeService is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) DescribeRouter(context.Context, *v1.DescribeRouterRequest) (*v1.RouterDescription, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.DescribeRouter is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.ListEvents is not implemented"))
 }

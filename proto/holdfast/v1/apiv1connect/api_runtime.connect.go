@@ -47,6 +47,9 @@ const (
 	// RuntimeServiceListCircuitsProcedure is the fully-qualified name of the RuntimeService's
 	// ListCircuits RPC.
 	RuntimeServiceListCircuitsProcedure = "/holdfast.v1.RuntimeService/ListCircuits"
+	// RuntimeServiceListDevicesProcedure is the fully-qualified name of the RuntimeService's
+	// ListDevices RPC.
+	RuntimeServiceListDevicesProcedure = "/holdfast.v1.RuntimeService/ListDevices"
 )
 
 // RuntimeServiceClient is a client for the holdfast.v1.RuntimeService service.
@@ -56,6 +59,8 @@ type RuntimeServiceClient interface {
 	ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error)
 	// Lists the circuits that this controller owns.
 	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
+	// Lists identities in name order, with their presence.
+	ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error)
 }
 
 // NewRuntimeServiceClient constructs a client for the holdfast.v1.RuntimeService service. By
@@ -93,6 +98,12 @@ func NewRuntimeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(runtimeServiceMethods.ByName("ListCircuits")),
 			connect.WithClientOptions(opts...),
 		),
+		listDevices: connect.NewClient[v1.ListDevicesRequest, v1.ListDevicesResponse](
+			httpClient,
+			baseURL+RuntimeServiceListDevicesProcedure,
+			connect.WithSchema(runtimeServiceMethods.ByName("ListDevices")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -102,6 +113,7 @@ type runtimeServiceClient struct {
 	listTerminators *connect.Client[v1.ListRuntimeRequest, v1.ListTerminatorsResponse]
 	listLinks       *connect.Client[v1.ListRuntimeRequest, v1.ListLinksResponse]
 	listCircuits    *connect.Client[v1.ListRuntimeRequest, v1.ListCircuitsResponse]
+	listDevices     *connect.Client[v1.ListDevicesRequest, v1.ListDevicesResponse]
 }
 
 // ListRouters calls holdfast.v1.RuntimeService.ListRouters.
@@ -140,6 +152,15 @@ func (c *runtimeServiceClient) ListCircuits(ctx context.Context, req *v1.ListRun
 	return nil, err
 }
 
+// ListDevices calls holdfast.v1.RuntimeService.ListDevices.
+func (c *runtimeServiceClient) ListDevices(ctx context.Context, req *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error) {
+	response, err := c.listDevices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RuntimeServiceHandler is an implementation of the holdfast.v1.RuntimeService service.
 type RuntimeServiceHandler interface {
 	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
@@ -147,6 +168,8 @@ type RuntimeServiceHandler interface {
 	ListLinks(context.Context, *v1.ListRuntimeRequest) (*v1.ListLinksResponse, error)
 	// Lists the circuits that this controller owns.
 	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
+	// Lists identities in name order, with their presence.
+	ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error)
 }
 
 // NewRuntimeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -180,6 +203,12 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 		connect.WithSchema(runtimeServiceMethods.ByName("ListCircuits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	runtimeServiceListDevicesHandler := connect.NewUnaryHandlerSimple(
+		RuntimeServiceListDevicesProcedure,
+		svc.ListDevices,
+		connect.WithSchema(runtimeServiceMethods.ByName("ListDevices")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.RuntimeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RuntimeServiceListRoutersProcedure:
@@ -190,6 +219,8 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 			runtimeServiceListLinksHandler.ServeHTTP(w, r)
 		case RuntimeServiceListCircuitsProcedure:
 			runtimeServiceListCircuitsHandler.ServeHTTP(w, r)
+		case RuntimeServiceListDevicesProcedure:
+			runtimeServiceListDevicesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -213,4 +244,8 @@ func (UnimplementedRuntimeServiceHandler) ListLinks(context.Context, *v1.ListRun
 
 func (UnimplementedRuntimeServiceHandler) ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListCircuits is not implemented"))
+}
+
+func (UnimplementedRuntimeServiceHandler) ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListDevices is not implemented"))
 }

@@ -1,0 +1,83 @@
+package apiclient
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"slices"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	// defaultEventLimit is the limit of ListEvents for a filter that has none.
+	defaultEventLimit = 50
+	// duplicateWindow is the least number of circuit events among which a duplicate is found:
+	// half a minute of 15,000 circuits a second.
+	duplicateWindow = 1 << 20
+)
+
+// duplicateFilter finds the circuit events that an ingress has reported twice, because it missed an acknowledgment.
+type duplicateFilter struct {
+	seed              maphash.Seed
+	current, previous map[uint64]struct{}
+}
+
+func newDuplicateFilter() *duplicateFilter {
+	return &duplicateFilter{seed: maphash.MakeSeed(), current: map[uint64]struct{}{}}
+}
+
+// isDuplicate records event.
+func (f *duplicateFilter) isDuplicate(event *apiv1.AuditEvent) bool {
+	if event.Circuit == "" {
+		return false
+	}
+	key := maphash.Comparable(f.seed, [2]string{event.Circuit, event.Phase})
+	_, isCurrent := f.current[key]
+	_, isPrevious := f.previous[key]
+	if len(f.current) >= duplicateWindow {
+		f.previous = f.current
+		f.current = map[uint64]struct{}{}
+	}
+	f.current[key] = struct{}{}
+	return isCurrent || isPrevious
+}
+
+// ListEvents merges the newest stored events of all reachable controllers.
+func (c *Client) ListEvents(ctx context.Context, filter *apiv1.AuditFilter) (*apiv1.ListEventsResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListEventsResponse, error) {
+		return e.console.ListEvents(ctx, filter)
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := &apiv1.ListEventsResponse{}
+	for _, response := range responses {
+		merged.Events = append(merged.Events, response.Events...)
+		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
+		merged.UnreachedControllers = mergeNames(merged.UnreachedControllers, response.UnreachedControllers)
+	}
+	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
+	slices.SortStableFunc(merged.Events, func(a, b *apiv1.AuditEvent) int {
+		return cmp.Or(cmp.Compare(b.TimeMs, a.TimeMs), cmp.Compare(a.Controller, b.Controller))
+	})
+	merged.Events = slices.DeleteFunc(merged.Events, newDuplicateFilter().isDuplicate)
+	merged.Events = merged.Events[:min(len(merged.Events), int(cmp.Or(filter.Limit, defaultEventLimit)))]
+	return merged, nil
+}
+
+func subtractNames(names, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+}
+
+// WatchAudit calls handle with each new event, as ReadAudit does.
+func (c *Client) WatchAudit(ctx context.Context, handle func(*apiv1.AuditEvent) error) error {
+	return c.ReadAudit(ctx, &apiv1.ReadAuditRequest{Follow: true}, AuditHandlers{HandleEvents: func(events []*apiv1.AuditEvent) error {
+		for _, event := range events {
+			if err := handle(event); err != nil {
+				return err
+			}
+		}
+		return nil
+	}})
+}

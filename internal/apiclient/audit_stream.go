@@ -1,0 +1,278 @@
+package apiclient
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	auditRetryInterval = time.Second
+	mergedBatchLength  = 1024
+)
+
+// AuditHandlers receive the output of ReadAudit, serially. Only HandleEvents is required.
+type AuditHandlers struct {
+	HandleEvents func([]*apiv1.AuditEvent) error
+	// HandleUnreached names controllers whose events are missing from here on. While it
+	// follows, ReadAudit retries them, and then delivers what it has missed.
+	HandleUnreached func(controllers []string)
+	// HandleDeletion says that a controller has deleted events of the requested period, up to a cluster time.
+	HandleDeletion func(controller string, untilMs int64)
+}
+
+// auditUpdate is a batch from a source, or the end of its stream.
+type auditUpdate struct {
+	batch *apiv1.AuditBatch
+	err   error
+}
+
+// auditSource is the merge's state of one controller's stream.
+type auditSource struct {
+	endpoint *endpoint
+	updates  chan auditUpdate
+	// controller is empty until the first batch.
+	controller  string
+	isConnected bool
+	// isReadingStored holds from the first batch until the end of the stored events.
+	isReadingStored bool
+	// pending holds the stored events that are received and not yet merged.
+	pending []*apiv1.AuditEvent
+}
+
+// auditMerge combines the streams of all controllers.
+type auditMerge struct {
+	handlers   AuditHandlers
+	sources    []*auditSource
+	members    []string
+	failures   []error
+	duplicates *duplicateFilter
+}
+
+// ReadAudit merges the stored events of all reachable controllers in the order of time, and then
+// delivers new ones as they arrive. It omits duplicates. If it follows, it returns when ctx ends, a
+// handler fails or no controller is left.
+func (c *Client) ReadAudit(ctx context.Context, request *apiv1.ReadAuditRequest, handlers AuditHandlers) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	merge := &auditMerge{handlers: handlers, duplicates: newDuplicateFilter()}
+	opened := make(chan sourceUpdate, len(c.pool.endpoints))
+	for _, e := range c.pool.endpoints {
+		source := &auditSource{endpoint: e, updates: make(chan auditUpdate, 1)}
+		merge.sources = append(merge.sources, source)
+		go source.receiveStreams(ctx, request, opened)
+	}
+	if err := merge.awaitSources(ctx, opened); err != nil {
+		return err
+	}
+	if err := merge.deliverStored(ctx, int(request.Filter.GetLimit())); err != nil || !request.Follow {
+		return err
+	}
+	return merge.deliverNew(ctx, opened)
+}
+
+type sourceUpdate struct {
+	source *auditSource
+	auditUpdate
+}
+
+// receiveStreams sends its first update to opened, and the others to s.updates. It uses no other field but endpoint.
+func (s *auditSource) receiveStreams(ctx context.Context, request *apiv1.ReadAuditRequest, opened chan<- sourceUpdate) {
+	send := func(update auditUpdate) {
+		if opened != nil {
+			opened <- sourceUpdate{s, update}
+			opened = nil
+			return
+		}
+		select {
+		case s.updates <- update:
+		case <-ctx.Done():
+		}
+	}
+	startedAt := time.Now()
+	var sequence uint64
+	for attempt := request; ; attempt = newResumption(request, sequence, time.Since(startedAt)) {
+		stream, err := s.endpoint.cluster.ReadAudit(ctx, attempt)
+		if err == nil {
+			for stream.Receive() {
+				sequence = max(sequence, stream.Msg().Sequence)
+				send(auditUpdate{batch: stream.Msg()})
+			}
+			err = cmp.Or(stream.Err(), io.EOF)
+			_ = stream.Close()
+		}
+		send(auditUpdate{err: describeCallError(err)})
+		if !request.Follow {
+			return
+		}
+		select {
+		case <-time.After(auditRetryInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// newResumption asks for what a broken stream has missed. sequence is 0 if that stream did not complete its stored events.
+func newResumption(request *apiv1.ReadAuditRequest, sequence uint64, elapsed time.Duration) *apiv1.ReadAuditRequest {
+	filter := proto.CloneOf(cmp.Or(request.Filter, &apiv1.AuditFilter{}))
+	switch {
+	case sequence != 0:
+		filter.SinceMs = 0
+		filter.Limit = 0
+	case !request.Stored || filter.SinceMs != 0:
+		filter.SinceMs += elapsed.Milliseconds()
+	}
+	return &apiv1.ReadAuditRequest{Filter: filter, Stored: true, Follow: true, AfterSequence: sequence}
+}
+
+// awaitSources waits for the first update of each source, but only for gatherWindow after one has opened.
+func (m *auditMerge) awaitSources(ctx context.Context, opened <-chan sourceUpdate) error {
+	var windowEnd <-chan time.Time
+collect:
+	for range m.sources {
+		select {
+		case update := <-opened:
+			m.applyUpdate(update.source, update.auditUpdate)
+			update.source.isReadingStored = update.source.isConnected
+			if update.source.isConnected && windowEnd == nil {
+				windowEnd = time.After(update.source.endpoint.scaleTimeout(2 * gatherWindow))
+			}
+		case <-windowEnd:
+			break collect
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	reached := m.listConnected()
+	if len(reached) == 0 {
+		return selectFailure(m.failures)
+	}
+	m.reportUnreached(subtractNames(m.members, reached))
+	return nil
+}
+
+func (m *auditMerge) listConnected() (controllers []string) {
+	for _, source := range m.sources {
+		if source.isConnected {
+			controllers = append(controllers, source.controller)
+		}
+	}
+	return controllers
+}
+
+func (m *auditMerge) reportUnreached(controllers []string) {
+	if len(controllers) > 0 && m.handlers.HandleUnreached != nil {
+		m.handlers.HandleUnreached(controllers)
+	}
+}
+
+// applyUpdate records the state of source, and returns the update's events.
+func (m *auditMerge) applyUpdate(source *auditSource, update auditUpdate) []*apiv1.AuditEvent {
+	batch := update.batch
+	source.isReadingStored = source.isReadingStored && batch != nil && batch.Sequence == 0
+	switch {
+	case batch == nil && source.isConnected:
+		source.isConnected = false
+		m.failures = []error{update.err}
+		m.reportUnreached([]string{source.controller})
+	case batch == nil && len(m.failures) < len(m.sources):
+		m.failures = append(m.failures, update.err)
+	case batch.GetController() != "":
+		source.isConnected = true
+		source.controller = batch.Controller
+		m.members = mergeNames(m.members, batch.Members)
+		if batch.DeletedUntilMs != 0 && m.handlers.HandleDeletion != nil {
+			m.handlers.HandleDeletion(batch.Controller, batch.DeletedUntilMs)
+		}
+	}
+	return batch.GetEvents()
+}
+
+// deliverStored delivers the last limit events, or all if limit is 0.
+func (m *auditMerge) deliverStored(ctx context.Context, limit int) error {
+	var merged []*apiv1.AuditEvent
+	for {
+		oldest, err := m.findOldestSource(ctx)
+		if err != nil {
+			return err
+		}
+		if oldest == nil {
+			break
+		}
+		if event := oldest.pending[0]; !m.duplicates.isDuplicate(event) {
+			merged = append(merged, event)
+		}
+		oldest.pending = oldest.pending[1:]
+		if limit == 0 && len(merged) == mergedBatchLength {
+			if err := m.handlers.HandleEvents(merged); err != nil {
+				return err
+			}
+			merged = nil
+		}
+	}
+	if limit > 0 {
+		merged = merged[max(len(merged)-limit, 0):]
+	}
+	if err := m.handlers.HandleEvents(merged); err != nil || len(m.listConnected()) > 0 {
+		return err
+	}
+	return selectFailure(m.failures)
+}
+
+// findOldestSource returns the source whose next stored event is the oldest, or nil if none is left.
+func (m *auditMerge) findOldestSource(ctx context.Context) (oldest *auditSource, err error) {
+	for _, source := range m.sources {
+		for len(source.pending) == 0 && source.isReadingStored {
+			select {
+			case update := <-source.updates:
+				source.pending = m.applyUpdate(source, update)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		if len(source.pending) > 0 && (oldest == nil || source.pending[0].TimeMs < oldest.pending[0].TimeMs) {
+			oldest = source
+		}
+	}
+	return oldest, nil
+}
+
+func (m *auditMerge) deliverNew(ctx context.Context, opened <-chan sourceUpdate) error {
+	updates := make(chan sourceUpdate)
+	for _, source := range m.sources {
+		go func() {
+			for {
+				select {
+				case update := <-source.updates:
+					select {
+					case updates <- sourceUpdate{source, update}:
+					case <-ctx.Done():
+					}
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+	}
+	for len(m.listConnected()) > 0 {
+		var update sourceUpdate
+		select {
+		case update = <-opened:
+		case update = <-updates:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		events := slices.DeleteFunc(m.applyUpdate(update.source, update.auditUpdate), m.duplicates.isDuplicate)
+		if err := m.handlers.HandleEvents(events); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ctx.Err(), selectFailure(m.failures))
+}
