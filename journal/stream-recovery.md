@@ -1,5 +1,7 @@
 # Loss recovery and congestion response of streams
 
+Go-back-N remains. [route-failover](route-failover.md) replaces the response to delay, and the tests named here.
+
 ## Problem
 
 Links are TCP connections, so a circuit loses segments in two ways only: a router drops them from a full queue, or a path changes.

@@ -1,5 +1,7 @@
 # Resuming a stream, and accepting it once
 
+This describes v0.2.0. [end-to-end-encryption](end-to-end-encryption.md) and [route-failover](route-failover.md) replace its decisions.
+
 ## Problem
 
 A client repeats an unanswered open on a second circuit, and either copy can arrive after the stream has finished. The host

@@ -1,0 +1,47 @@
+# Route failover, windows and memory at the endpoints
+
+## Problem
+
+A silent router must cost at most 250 ms at a round trip of 76 ms, whichever end sends. Yet a segment may wait 20 s in the queue of a slow line, and must not be sent again for that.
+A timeout cannot tell the two apart. All figures are from `go test -v ./internal/endpoint`: the real code in simulated time.
+
+## Decision
+
+A timeout asks a question: an urgent ping overtakes the queue on the current route, and 1 KiB is repeated on the other. Go-back-N stays (see [stream-recovery](stream-recovery.md)), and runs only on a reported gap or a move.
+
+| Step | Longest gap at 80 Mbit/s |
+|---|---|
+| One repair, and a margin that always includes the peer's 20 ms acknowledgment delay | 263 ms |
+| **No such delay when the sender has asked for none, and a second repair with the first answer** | 214 ms |
+
+**Wrong guess:** that the oldest unacknowledged bytes are the missing ones. In a bulk transfer they have arrived and their acknowledgment is lost, so the first repair delivers nothing new.
+
+**Following the peer.** "Answer on the route of the newest frame" lets a false alarm move a sender that has data queued, which reorders it and so causes a retransmission for delay alone.
+An end follows the newest frame only while it has nothing in flight. A real move raises a generation in each segment, which the peer obeys. The repair is sent before the ping, so an idle peer that gets both ends on the old route.
+
+**Shared health.** "The route delivered something recently" would suppress the probe exactly when it is needed, because acknowledgments keep arriving for 38 ms after a failure.
+The evidence is instead an acknowledgment of something that was *sent later*. One outstanding probe for each route was rejected: a vanished client would hold it. Each peer has credit instead.
+
+**Silence.** The first version counted timeouts, and reset a stream among 1,000 on 2 Mbit/s whose probes had all been denied credit. Now only unanswered pings count, and a stream pings without credit after 15 s.
+
+## Marks
+
+Goodput through one FIFO that marks after 25 ms, for 60 s:
+
+| | 200 streams, 20 Mbit/s | One stream, 64 kbit/s |
+|---|---|---|
+| Cut by the mean round trip, grow on every acknowledgment, pause as soon as the window is under a segment | 0.857 | 0.650 |
+| Cut by the last sample, no growth on a marked acknowledgment, pause only if one segment at a time is still marked | 0.923 | 0.909 |
+| **The same, and the pause takes over half of the queueing delay at each mark** | 0.968 | 0.909 |
+
+**Wrong guess:** that a window below one segment, paced over the round trip, is the natural way to send less. It multiplies a round trip that was measured in the queue that it is about to drain.
+With 1,000 streams on 100 Mbit/s the line fell to 29% for 1.5 s, and with 64 on 2 Mbit/s to 1%. A pause that only replaces time in the queue cannot lengthen the cycle: the worst intervals became 89% and 78%.
+
+## Memory
+
+| Option | Verdict |
+|---|---|
+| Reserve each advertised window | 10,000 idle flows at 16 KiB take 160 MiB, and an idle stream would have to give its window back |
+| **Charge actual buffers, let a window shrink, and drop what no longer fits** | Chosen. The limit of a buffer is a quarter of what is free beyond its identity's own use, as in a shared-memory switch. It needs no list of streams and no rebalancing |
+
+Rounding chunks up in steps of four let one identity hold 61% of the budget. They now round down in steps of two.
