@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/netdial"
 )
 
 const (
@@ -37,6 +38,9 @@ type Conn interface {
 	Done() <-chan struct{}
 }
 
+// DialFunc has the signature of net.Dialer.DialContext.
+type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Options configures a Backend.
 type Options struct {
 	// Service is the service's name, for the PROXY header.
@@ -54,7 +58,7 @@ type Options struct {
 	// HealthURL, if set, must answer GET with a status below 400. It replaces the default check.
 	HealthURL string
 	// Dial, if set, replaces the operating system's sockets.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	Dial DialFunc
 }
 
 // Backend connects the incoming connections of one service to their server. It is safe for concurrent use.
@@ -186,7 +190,7 @@ func (b *Backend) connect(ctx context.Context, client Conn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		select {
@@ -195,7 +199,7 @@ func (b *Backend) connect(ctx context.Context, client Conn) (net.Conn, error) {
 		case <-ctx.Done():
 		}
 	}()
-	server, err := b.dial(ctx, target)
+	server, err := b.dial(ctx, target, connectTimeout)
 	if err != nil {
 		select {
 		case b.connectFailures <- struct{}{}:
@@ -207,11 +211,20 @@ func (b *Backend) connect(ctx context.Context, client Conn) (net.Conn, error) {
 	return server, nil
 }
 
-func (b *Backend) dial(ctx context.Context, target address.Target) (net.Conn, error) {
-	if b.options.Dial != nil {
-		return b.options.Dial(ctx, target.Network, target.Address)
+func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
+	dial := b.options.Dial
+	if dial == nil {
+		dial = (&net.Dialer{KeepAliveConfig: KeepAlive}).DialContext
 	}
-	return (&net.Dialer{KeepAliveConfig: KeepAlive}).DialContext(ctx, target.Network, target.Address)
+	return dialTimed(ctx, dial, target, timeout)
+}
+
+// dialTimed does not count name resolution against timeout, because one silent name server takes 5 s.
+func dialTimed(ctx context.Context, dial DialFunc, target address.Target, timeout time.Duration) (net.Conn, error) {
+	conn, _, err := netdial.DialTimed(ctx, func(ctx context.Context, hostPort string) (net.Conn, error) {
+		return dial(ctx, target.Network, hostPort)
+	}, target.Address, timeout)
+	return conn, err
 }
 
 func (b *Backend) selectTarget(client Conn) (address.Target, error) {

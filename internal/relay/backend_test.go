@@ -3,13 +3,16 @@ package relay
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http/httptrace"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	proxyproto "github.com/pires/go-proxyproto"
@@ -208,4 +211,24 @@ func TestBusyTargetStaysHealthy(t *testing.T) {
 	if err := <-reports; err == nil {
 		t.Error("report = nil, expected an error after the job")
 	}
+}
+
+func TestSlowNameLookupIsNotADeadTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+			trace := httptrace.ContextClientTrace(ctx)
+			trace.DNSStart(httptrace.DNSStartInfo{})
+			time.Sleep(2 * connectTimeout)
+			trace.DNSDone(httptrace.DNSDoneInfo{})
+			server, _ := net.Pipe()
+			return server, ctx.Err()
+		}
+		backend := mustSucceed(NewBackend(Options{Target: "db.example:5432", Dial: dial}))
+		if err := backend.checkHealth(t.Context()); err != nil {
+			t.Errorf("checkHealth = %v, expected nil", err)
+		}
+		if _, err := dialBackend(t, backend, &fakeConn{network: "tcp"}); err != nil {
+			t.Errorf("dial = %v, expected nil", err)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -89,8 +90,6 @@ func (b *Backend) waitUntilUnhealthy(ctx context.Context) (err error) {
 }
 
 func (b *Backend) checkHealth(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
-	defer cancel()
 	if b.options.HealthURL != "" {
 		return checkURL(ctx, b.options.HealthURL)
 	}
@@ -105,10 +104,13 @@ func (b *Backend) checkHealth(ctx context.Context) error {
 }
 
 func (b *Backend) probeTarget(ctx context.Context) error {
+	var conn net.Conn
+	var err error
 	if b.canCheckUnobserved() {
-		return probeHalfOpen(ctx, b.target.Address)
+		conn, err = dialTimed(ctx, dialHalfOpen, b.target, healthCheckTimeout)
+	} else {
+		conn, err = b.dial(ctx, b.target, healthCheckTimeout)
 	}
-	conn, err := b.dial(ctx, b.target)
 	if err == nil {
 		Abort(conn)
 	}
@@ -121,7 +123,11 @@ func checkURL(ctx context.Context, url string) error {
 		return err
 	}
 	// The transport follows no redirect and ignores proxy environment variables.
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	transport := &http.Transport{DisableKeepAlives: true, TLSHandshakeTimeout: healthCheckTimeout, ResponseHeaderTimeout: healthCheckTimeout}
+	transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
+		return dialTimed(ctx, new(net.Dialer).DialContext, address.Target{Network: network, Address: hostPort}, healthCheckTimeout)
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}

@@ -11,10 +11,10 @@ import (
 
 const hasHalfOpenProbe = true
 
-// probeHalfOpen sends SYN, waits for SYN-ACK and answers RST, so the server never accepts a
+// dialHalfOpen sends SYN and waits for SYN-ACK. If the caller closes at once, the server never accepts a
 // connection. It needs no privilege: without TCP_QUICKACK the kernel holds back the
 // handshake's last ACK for 200 ms, and a zero linger time makes Close send RST first.
-func probeHalfOpen(ctx context.Context, address string) error {
+func dialHalfOpen(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, rawConn syscall.RawConn) error {
 		var optionError error
 		err := rawConn.Control(func(descriptor uintptr) {
@@ -24,9 +24,5 @@ func probeHalfOpen(ctx context.Context, address string) error {
 		})
 		return errors.Join(err, optionError)
 	}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return err
-	}
-	return conn.Close()
+	return dialer.DialContext(ctx, network, address)
 }

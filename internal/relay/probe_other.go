@@ -5,8 +5,11 @@ package relay
 import (
 	"context"
 	"errors"
+	"net"
 )
 
 const hasHalfOpenProbe = false
 
-func probeHalfOpen(context.Context, string) error { return errors.ErrUnsupported }
+func dialHalfOpen(context.Context, string, string) (net.Conn, error) {
+	return nil, errors.ErrUnsupported
+}
