@@ -5,12 +5,12 @@ import (
 	"os"
 
 	"golang.zx2c4.com/wireguard/tun"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
 )
 
 // queuedDevice queues packets in both directions, as the kernel's device does. A bare
 // netstack device would run each stack inside the other's locks.
 type queuedDevice struct {
-	tun.Device
 	inbound, outbound chan []byte
 	closed            chan struct{}
 }
@@ -18,7 +18,7 @@ type queuedDevice struct {
 // newQueuedDevice never closes inner, whose Close races with its connections.
 func newQueuedDevice(inner tun.Device) *queuedDevice {
 	const queueLength = 4096
-	d := &queuedDevice{Device: inner, inbound: make(chan []byte, queueLength), outbound: make(chan []byte, queueLength), closed: make(chan struct{})}
+	d := &queuedDevice{inbound: make(chan []byte, queueLength), outbound: make(chan []byte, queueLength), closed: make(chan struct{})}
 	go func() {
 		buffers, sizes := [][]byte{make([]byte, maxPacketSize)}, []int{0}
 		for {
@@ -43,21 +43,19 @@ func offerPacket(queue chan<- []byte, packet []byte) {
 	}
 }
 
-func (d *queuedDevice) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
+func (d *queuedDevice) ReadPacket() ([]byte, error) {
 	select {
 	case packet := <-d.inbound:
-		sizes[0] = copy(buffers[0][offset:], packet)
-		return 1, nil
+		return packet, nil
 	case <-d.closed:
-		return 0, os.ErrClosed
+		return nil, os.ErrClosed
 	}
 }
 
-func (d *queuedDevice) Write(buffers [][]byte, offset int) (int, error) {
-	for _, buffer := range buffers {
-		offerPacket(d.outbound, buffer[offset:])
-	}
-	return len(buffers), nil
+func (*queuedDevice) HasOffload() bool { return false }
+
+func (d *queuedDevice) WritePacket(_ stack.GSO, _ int, parts [][]byte) {
+	offerPacket(d.outbound, bytes.Join(parts, nil))
 }
 
 func (d *queuedDevice) Close() error {

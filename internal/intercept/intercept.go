@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.zx2c4.com/wireguard/tun"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
@@ -87,7 +86,7 @@ type system interface {
 // Tunnel intercepts the services of its current table. It is safe for concurrent use.
 type Tunnel struct {
 	options Options
-	device  tun.Device
+	device  device
 	names   *nameTable
 	// table is nil before the first SetTable.
 	table atomic.Pointer[address.Table]
@@ -123,7 +122,7 @@ func Open(options Options) (*Tunnel, error) {
 	return newTunnel(options, device, system), nil
 }
 
-func newTunnel(options Options, device tun.Device, system system) *Tunnel {
+func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
 		options: options, device: device, system: system, excludedAddresses: map[netip.Addr]bool{},
 		domains: []string{address.Zone}, names: loadNameTable(options.Range, options.NamesFile, options.Logger),

@@ -2,16 +2,12 @@ package intercept
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
-	"sync"
 	"sync/atomic"
 
-	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
@@ -28,17 +24,23 @@ import (
 )
 
 const (
-	nicID = 1
-	// packetOffset leaves room for the header that the device puts before a packet.
-	packetOffset  = 16
+	nicID         = 1
 	maxPacketSize = 65535
 	// tcpBufferSize is each connection's window in either direction. It covers 2 ms of a gigabit LAN.
 	tcpBufferSize = 256 << 10
 )
 
-type packetBuffer [packetOffset + maxPacketSize]byte
-
-var packetPool = sync.Pool{New: func() any { return new(packetBuffer) }}
+// device is a TUN device.
+type device interface {
+	// ReadPacket returns a packet that is valid until the next call. A TCP packet may exceed the segment size.
+	ReadPacket() ([]byte, error)
+	Close() error
+	// HasOffload reports whether the kernel segments and checksums the TCP packets that it is given.
+	HasOffload() bool
+	// WritePacket writes the concatenation of parts, of which headerSize bytes are headers. It is safe for
+	// concurrent use and does not wait for other writers. A packet that is refused is lost, as on any link.
+	WritePacket(offload stack.GSO, headerSize int, parts [][]byte)
+}
 
 // routeFunc returns false unless a service covers destination.
 type routeFunc func(network string, destination netip.AddrPort) (address.Route, bool)
@@ -59,7 +61,7 @@ type packetStack struct {
 	datagramCount atomic.Uint32
 }
 
-func newPacketStack(ctx context.Context, device tun.Device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
+func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
 		connectionSlots: make(chan struct{}, tunnel.MaxConnections),
@@ -113,22 +115,13 @@ func (s *packetStack) Listen(local netip.AddrPort) (net.PacketConn, net.Listener
 
 // ReadPackets delivers the device's packets until it is closed.
 func (s *packetStack) ReadPackets() error {
-	device := s.link.device
-	buffers, sizes := make([][]byte, device.BatchSize()), make([]int, device.BatchSize())
-	for index := range buffers {
-		buffers[index] = new(packetBuffer)[:]
-	}
 	for {
-		packetCount, err := device.Read(buffers, sizes, packetOffset)
-		for index := range packetCount {
-			s.deliverPacket(buffers[index][packetOffset:][:sizes[index]])
-		}
+		packet, err := s.link.device.ReadPacket()
 		switch {
-		case err == nil, errors.Is(err, tun.ErrTooManySegments):
+		case err == nil:
+			s.deliverPacket(packet)
 		case s.ctx.Err() != nil:
 			return nil
-		case errors.Is(err, os.ErrClosed):
-			return errors.New("the TUN device was deleted")
 		default:
 			return fmt.Errorf("read the TUN device: %w", err)
 		}
@@ -148,19 +141,28 @@ func (s *packetStack) deliverPacket(data []byte) {
 // deviceLink is a channel.Endpoint that writes to the device instead of queueing.
 type deviceLink struct {
 	*channel.Endpoint
-	device tun.Device
+	device device
 }
 
-// WritePackets implements stack.LinkEndpoint. A packet that the device refuses is lost, as on any link.
+// GSOMaxSize implements stack.GSOEndpoint.
+func (*deviceLink) GSOMaxSize() uint32 { return deviceMTU }
+
+// SupportedGSO implements stack.GSOEndpoint.
+func (l *deviceLink) SupportedGSO() stack.SupportedGSO {
+	if l.device.HasOffload() {
+		return stack.HostGSOSupported
+	}
+	return stack.GSONotSupported
+}
+
+// WritePackets implements stack.LinkEndpoint.
 func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
-	frame := packetPool.Get().(*packetBuffer)
-	defer packetPool.Put(frame)
 	for _, packet := range packets.AsSlice() {
-		data := frame[:packetOffset]
-		for _, part := range packet.AsSlices() {
-			data = append(data, part...)
+		offload := packet.GSOOptions
+		if packet.Data().Size() <= int(offload.MSS) {
+			offload.Type = stack.GSONone
 		}
-		_, _ = l.device.Write([][]byte{data}, packetOffset)
+		l.device.WritePacket(offload, packet.HeaderSize(), packet.AsSlices())
 	}
 	return packets.Len(), nil
 }

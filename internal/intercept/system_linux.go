@@ -10,7 +10,6 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/tun"
 )
 
 // deviceQueueLength holds a packet from each of many flows while the reader is descheduled.
@@ -33,23 +32,18 @@ type linuxSystem struct {
 	routes map[netip.Prefix]bool
 }
 
-func openSystem(options Options) (tun.Device, system, error) {
+func openSystem(options Options) (device, system, error) {
 	// An existing device may be persistent, and would then keep its routes after a crash.
 	if _, err := net.InterfaceByName(options.Interface); err == nil {
 		return nil, nil, fmt.Errorf("interface=%q exists: stop the other tunnel, or choose another --interface and --range", options.Interface)
 	}
-	device, err := tun.CreateTUN(options.Interface, deviceMTU)
+	device, err := createDevice(options.Interface)
 	if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w: tunnel needs CAP_NET_ADMIN and access to /dev/net/tun", err)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("create interface=%q: %w", options.Interface, err)
 	}
-	go func() {
-		// The device blocks unless its events are read.
-		for range device.Events() {
-		}
-	}()
 	s := &linuxSystem{routes: map[netip.Prefix]bool{}}
 	if err := s.configureLink(options); err != nil {
 		device.Close()

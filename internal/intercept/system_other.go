@@ -5,13 +5,11 @@ package intercept
 import (
 	"fmt"
 	"runtime"
-
-	"golang.zx2c4.com/wireguard/tun"
 )
 
 var errUnsupported = fmt.Errorf("tunnel needs Linux, and this is %s: use proxy, or a Linux gateway", runtime.GOOS)
 
-func openSystem(Options) (tun.Device, system, error) { return nil, nil, errUnsupported }
+func openSystem(Options) (device, system, error) { return nil, nil, errUnsupported }
 
 // RestoreResolver fails, because only Linux has a tunnel.
 func RestoreResolver(string) error { return errUnsupported }

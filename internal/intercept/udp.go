@@ -41,14 +41,12 @@ func (s *packetStack) writeDatagram(key tunnel.FlowKey, payload []byte) {
 	if ipHeaderSize+udpLength > maxPacketSize {
 		return
 	}
-	frame := packetPool.Get().(*packetBuffer)
-	defer packetPool.Put(frame)
-	packet := frame[packetOffset:][:ipHeaderSize+udpLength]
+	packet := make([]byte, ipHeaderSize+header.UDPMinimumSize)
 
 	if key.Source.Addr().Is4() {
 		// The ID lets a device behind a gateway reassemble the fragments that the kernel makes.
 		header.IPv4(packet).Encode(&header.IPv4Fields{
-			TotalLength: uint16(len(packet)), ID: uint16(s.datagramCount.Add(1)), TTL: hopLimit,
+			TotalLength: uint16(ipHeaderSize + udpLength), ID: uint16(s.datagramCount.Add(1)), TTL: hopLimit,
 			Protocol: uint8(header.UDPProtocolNumber), SrcAddr: source, DstAddr: destination,
 		})
 		header.IPv4(packet).SetChecksum(^header.IPv4(packet).CalculateChecksum())
@@ -59,12 +57,11 @@ func (s *packetStack) writeDatagram(key tunnel.FlowKey, payload []byte) {
 	}
 	datagram := header.UDP(packet[ipHeaderSize:])
 	datagram.Encode(&header.UDPFields{SrcPort: key.Destination.Port(), DstPort: key.Source.Port(), Length: uint16(udpLength)})
-	copy(datagram.Payload(), payload)
-	sum := ^checksum.Checksum(datagram, header.PseudoHeaderChecksum(header.UDPProtocolNumber, source, destination, uint16(udpLength)))
+	sum := ^datagram.CalculateChecksum(checksum.Checksum(payload, header.PseudoHeaderChecksum(header.UDPProtocolNumber, source, destination, uint16(udpLength))))
 	if sum == 0 {
 		// 0 means "no checksum". RFC 768 sends its equivalent.
 		sum = 0xffff
 	}
 	datagram.SetChecksum(sum)
-	_, _ = s.link.device.Write([][]byte{frame[:packetOffset+len(packet)]}, packetOffset)
+	s.link.device.WritePacket(stack.GSO{}, len(packet), [][]byte{packet, payload})
 }
