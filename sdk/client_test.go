@@ -77,13 +77,14 @@ func TestClientLeavesForbiddenRouter(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	c.startEchoServer("host", "edge-4")
 	device := c.newClient("device", sdk.WithRouters("edge-1", "edge-2", "edge-3"))
-	c.dialEcho(device)
+	older := c.dialEcho(device)
 	c.apply(store.Put(&apiv1.Policy{
 		Name: "routers", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: &apiv1.Selector{All: true}, Routers: selectNames("edge-3", "edge-4"),
 	}))
-	if ingress := c.dialEcho(device).Route().Ingress; ingress != "edge-3" {
-		t.Errorf("ingress=%q, expected edge-3", ingress)
-	}
+	// The router's cache may allow dials until it hears of the change. None of them fails.
+	c.waitUntil("dials enter through edge-3", func() bool { return c.dialEcho(device).Route().Ingress == "edge-3" })
+	_, _ = older.Write([]byte("moved"))
+	c.expectData(older, "moved")
 }
 
 func TestIdleClientReconnects(t *testing.T) {

@@ -66,11 +66,15 @@ func TestConnEndings(t *testing.T) {
 
 	dialed, accepted = c.connectPair(device, listener)
 	payload := bytes.Repeat([]byte("x"), 1<<20)
-	_, err := dialed.Write(payload)
-	requireNoError(t, errors.Join(err, dialed.Close(), device.Shutdown(c.newContext())))
+	shutDown := make(chan error)
+	go func() {
+		_, err := dialed.Write(payload)
+		shutDown <- errors.Join(err, dialed.Close(), device.Shutdown(c.newContext()))
+	}()
 	if data, err := io.ReadAll(accepted); !bytes.Equal(data, payload) || err != nil {
 		t.Errorf("after Shutdown: size=%d error=%v, expected %d and EOF", len(data), err, len(payload))
 	}
+	requireNoError(t, <-shutDown)
 	if _, err := device.Dial(c.newContext(), "echo"); !errors.Is(err, sdk.ErrClosed) {
 		t.Errorf("Dial on a closed client: error=%v", err)
 	}

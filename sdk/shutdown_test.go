@@ -3,6 +3,7 @@ package sdk_test
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -14,11 +15,11 @@ func TestShutdownReportsUndeliveredData(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	device := c.newClient("device")
 	dialed, accepted := c.connectPair(device, c.listen("host"))
-	// The host reads nothing, so the byte after its window stays queued.
-	const windowSize = 4 << 20
-	requireNoError(t, dialed.SetWriteDeadline(time.Now().Add(time.Minute)))
-	_, err := dialed.Write(make([]byte, windowSize+1))
-	requireNoError(t, err)
+	// The host reads nothing, so the bytes after its window stay queued.
+	requireNoError(t, dialed.SetWriteDeadline(time.Now().Add(time.Second)))
+	if _, err := dialed.Write(make([]byte, 16<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("error=%v, expected the write to block", err)
+	}
 	requireNoError(t, dialed.Close())
 	time.AfterFunc(time.Second, func() { _ = accepted.Abort() })
 	if err := device.Shutdown(c.newContext()); !errors.Is(err, sdk.ErrReset) {

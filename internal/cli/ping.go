@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	pingTimeout  = 5 * time.Second
+	// pingTimeout outlasts a silent name server. nameTimeout bounds the lookup of router names.
+	pingTimeout  = 15 * time.Second
+	nameTimeout  = 5 * time.Second
 	pingInterval = 200 * time.Millisecond
 	maxPingCount = 1000
 )
@@ -71,6 +73,8 @@ func pingService(ctx context.Context, overlay *sdk.Client, api *apiclient.Client
 	reply := pingReply{ConnectMilliseconds: toMilliseconds(time.Since(startTime)), RoundTripMilliseconds: toMilliseconds(conn.Route().RoundTrip)}
 	// A device may reach routers only. IDs stand in for names that it cannot look up.
 	path := conn.Route().Path
+	ctx, cancel = context.WithTimeout(ctx, nameTimeout)
+	defer cancel()
 	names, _ := api.ResolveRouterNames(ctx, path)
 	for _, id := range path {
 		reply.Path = append(reply.Path, cmp.Or(names[id], fmt.Sprintf("#%d", id)))

@@ -23,6 +23,8 @@ const (
 	// probeMargin is the least time beyond the round trip that the answer to a ping may take.
 	// It can be short, because a device moves only if another router answers first.
 	probeMargin = 100 * time.Millisecond
+	// closeTimeout is how long a silent router keeps its connection. Others are tried long before.
+	closeTimeout = 8 * time.Second
 	// overdueMargin is the least silence of a router that causes a ping.
 	overdueMargin = 60 * time.Millisecond
 	// requestTimeout exceeds the time in which a router tries every controller. It doubles after each expiry.
@@ -115,7 +117,7 @@ func (m *Machine) HandleConnected(now clock.Instant, a *Attachment, routerID ids
 	a.conn = conn
 	a.routerID = routerID
 	a.certificateExpiry = m.readCertificateExpiry()
-	a.detectorConfig = liveness.Config{IdleInterval: protocol.DeviceKeepalive, MinMargin: probeMargin, CloseTimeout: protocol.CloseTimeout}
+	a.detectorConfig = liveness.Config{IdleInterval: protocol.DeviceKeepalive, MinMargin: probeMargin, CloseTimeout: closeTimeout}
 	a.detector = liveness.NewDetector(&a.detectorConfig, now)
 	a.detector.Latency.Observe(a.router.roundTrip)
 	a.timer.Fire = a.handleTimer

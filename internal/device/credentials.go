@@ -99,7 +99,7 @@ func (m *Machine) lookUpDirectory(now clock.Instant, ingress *Attachment) {
 	d := &m.directory
 	digest := d.digest
 	d.lookup.isPending = true
-	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true}}}
+	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: m.listRouterNames()}}}
 	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		relayed := new(apiv1.Directory)
 		if err == nil {

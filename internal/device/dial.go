@@ -42,6 +42,8 @@ type dial struct {
 	channel *Channel
 	// timer runs while channel is unanswered.
 	timer clock.Timer
+	// absentAt is when the listener of an unanswered channel was last offered, or 0.
+	absentAt clock.Instant
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have.
 	excluded    []ids.Binding
 	awaitsOffer bool
@@ -194,6 +196,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	channel.stream = stream
 	channel.remote = t.addStream(listener)
 	d.channel = channel
+	d.absentAt = 0
 	ingress := m.selection.ingress
 	ingress.presentToken()
 	if t.isOutranked(listener) {
@@ -208,30 +211,30 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 
 func (d *dial) handleTimeout(now clock.Instant) {
 	if !d.channel.stream.IsAnswered() {
-		d.timeoutCount++
 		d.handleSilence(now, apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", d.channel.remote.hostID, d.Service))
 	}
 }
 
-// handleSilence makes new dials prefer other listeners. This dial moves too, if
-// it has no early data and there is another.
+// handleSilence makes new dials prefer other listeners, and keeps the offer current. A dial without
+// early data moves if there is another listener. Any dial gives up on one that is offline.
 func (d *dial) handleSilence(now clock.Instant, cause error) {
 	t := d.target
 	m := t.machine
 	binding := d.channel.remote.binding
 	d.err = cause
-	if listener := t.findOffered(binding); listener != nil {
+	listener := t.findOffered(binding)
+	if listener != nil {
 		listener.avoidedUntil = now.Add(settleTime)
 	}
-	if len(d.EarlyData) > 0 {
-		return
+	if listener != nil || d.absentAt == 0 {
+		d.absentAt = now
 	}
-	if t.selectListener(now, append(slices.Clip(d.excluded), binding)) != nil {
+	isReplaceable := listener == nil || t.selectListener(now, append(slices.Clip(d.excluded), binding)) != nil
+	if (len(d.EarlyData) == 0 && isReplaceable) || now.Sub(d.absentAt) >= openAbsenceTimeout {
 		d.channel.stream.Fail(now, cause)
 		return
 	}
-	if m.canOpen() && !t.retry.isPending && now.Sub(t.offeredAt) >= connectStagger {
-		t.offeredAt = now
+	if m.canOpen() && !t.retry.isPending && now.Sub(t.resolvedAt) >= minOfferAge {
 		t.resolve(now, false)
 	}
 	m.config.Timers.Schedule(&d.timer, now.Add(connectStagger))
@@ -258,6 +261,9 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 		return
 	case d.isRefused && !isProofRefusal(err), channel.mayHaveReachedHost && !d.isRefused:
 		d.excluded = append(d.excluded, channel.remote.binding)
+		if !d.isRefused {
+			d.timeoutCount++
+		}
 	default:
 		// The offer, the grant or the token is out of date.
 		t.skipsCache = t.skipsCache || !errors.Is(err, apierror.Rejected)

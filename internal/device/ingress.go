@@ -13,7 +13,7 @@ const (
 	// reconnectJitter spreads the idle clients of a failed router.
 	reconnectJitter = time.Second
 	// settleTime is how long a better router is healthy before it replaces a working
-	// ingress, and how long a host's router is silent before another replaces it.
+	// ingress, and how long a router with only idle streams or bindings is silent before it is replaced.
 	settleTime = 2 * time.Second
 	// lingerTime is how long a connection stays open that nothing needs.
 	lingerTime = 5 * time.Second
@@ -79,7 +79,7 @@ func (a *Attachment) isHealthy(now clock.Instant) bool {
 	if a.state != stateReady || a.isDraining || !m.hasReached(now, a.router.forbidden.backgroundAt) {
 		return false
 	}
-	if a.isSuspect && (a.isAwaited || (m.listeners.Len() > 0 && m.hasReached(now, a.suspectAt.Add(settleTime)))) {
+	if a.isSuspect && (a.isAwaited || (a.channels.Len()+a.bindingCount > 0 && m.hasReached(now, a.suspectAt.Add(settleTime)))) {
 		return false
 	}
 	return a.hasController || (a.isInUse() && !a.needsController)

@@ -105,8 +105,11 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 		case m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
 			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
 			channel.stream.Fail(now, m.joinLastError(cause, cmp.Or(r.retry.err, r.lossCause)))
+		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
+			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.retry.err))
 		default:
-			isForeground = true
+			// An offline host has every device's streams waiting for it, so they ask rarely.
+			isForeground = isForeground || r.absentAt == 0
 		}
 	}
 	canResolve := ingress != nil && ingress.requests.Len() < maxRequestCount && m.hasToken()
@@ -115,7 +118,7 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	}
 	serial := m.session.serial
 	r.retry.isPending = true
-	resolve := &wirev1.Resolve{Service: r.target.name, Binding: uint64(r.binding), SkipCache: r.absentAt != 0}
+	resolve := &wirev1.Resolve{Service: r.target.name, Binding: uint64(r.binding)}
 	m.sendResolve(now, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.retry.isPending = false
 		if err == nil {
@@ -160,21 +163,18 @@ func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error)
 		r.failDetached(now, err)
 		return
 	}
-	if !errors.Is(err, apierror.NoTerminator) {
-		return
+	if errors.Is(err, apierror.NoTerminator) {
+		r.absentAt = cmp.Or(r.absentAt, now)
 	}
-	r.absentAt = cmp.Or(r.absentAt, now)
-	absence := now.Sub(r.absentAt)
-	for _, channel := range r.moving.Select((*Channel).isDetached) {
-		timeout := streamAbsenceTimeout
-		if channel.dial != nil {
-			timeout = 0
-			if len(channel.dial.EarlyData) > 0 {
-				timeout = openAbsenceTimeout
-			}
-		}
-		if absence >= timeout {
-			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", absence.Round(time.Second), err))
-		}
+}
+
+// selectAbsenceTimeout returns how long the stream waits for a listener that is offline.
+func (c *Channel) selectAbsenceTimeout() time.Duration {
+	switch {
+	case c.dial == nil:
+		return streamAbsenceTimeout
+	case len(c.dial.EarlyData) > 0:
+		return openAbsenceTimeout
 	}
+	return 0
 }

@@ -245,12 +245,32 @@ func (m *Machine) saveRouterOrder(bestCount int) {
 }
 
 func (m *Machine) connect(now clock.Instant, r *router, isPolled bool) {
-	r.attachment = &Attachment{machine: m, router: r, expectedBy: now.Add(connectStagger + r.roundTrip)}
+	window := connectStagger + r.roundTrip
+	if slices.ContainsFunc(m.selection.attachments, func(a *Attachment) bool { return a.isSuspect }) {
+		window = stretchWindow(window, m.countLate(now)-1)
+	}
+	r.attachment = &Attachment{machine: m, router: r, expectedBy: now.Add(window)}
 	r.attemptCount++
 	r.attemptedAt = max(now, 1)
 	m.selection.attachments = append(m.selection.attachments, r.attachment)
 	m.stats.ConnectionAttempts++
 	m.output.Connect(r.attachment, r.selectConnectTimeout(isPolled))
+}
+
+// countLate counts the routers that are silent, or late with a first attempt.
+func (m *Machine) countLate(now clock.Instant) (count int) {
+	for _, a := range m.selection.attachments {
+		if a.isSuspect || (a.state != stateReady && a.router.retry.err == nil && now >= a.expectedBy) {
+			count++
+		}
+	}
+	return count
+}
+
+// stretchWindow gives an attempt four times as long for each router that is late.
+// Several late routers have a common cause, which more attempts would only make worse.
+func stretchWindow(window time.Duration, lateCount int) time.Duration {
+	return window << (2 * min(lateCount, 3))
 }
 
 // selectConnectTimeout keeps the kernel's SYN backoff from delaying the return of a polled
@@ -286,7 +306,7 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 		isExpected := rival.state == stateHandshaking && now < rival.expectedBy
 		if isExpected {
 			expectedCount++
-		} else if rival.state == stateHandshaking {
+		} else if rival.state == stateHandshaking || rival.isSuspect {
 			lateCount++
 		}
 		if isBetter && (isExpected || rival.isHealthy(now)) {
@@ -297,7 +317,7 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 	shouldHandshake = betterCount < neededCount && expectedCount <= neededCount
 	if shouldHandshake {
 		a.state = stateHandshaking
-		a.expectedBy = now.Add((connectStagger + 3*roundTrip) << min(lateCount, 4))
+		a.expectedBy = now.Add(stretchWindow(connectStagger+3*roundTrip, lateCount))
 	} else {
 		m.disconnect(now, a, nil)
 		r.retry = retry{foregroundAt: now.Add(connectStagger), backgroundAt: now.Add(connectStagger)}

@@ -24,11 +24,14 @@ const (
 type target struct {
 	machine *Machine
 	name    string
-	// serviceID, offered and index are from the last offer, which arrived at offeredAt.
+	// serviceID and offered are from the last offer, which arrived at offeredAt.
 	serviceID ids.Service
 	offered   []offeredListener
 	offeredAt clock.Instant
-	useCount  int
+	// useCount counts the dials since then. It is negative if there has been none since the last login.
+	useCount int
+	// resolvedAt is when the last resolve was sent.
+	resolvedAt clock.Instant
 	// grant is valid with the token that grantSerial numbers.
 	grant       []byte
 	grantSerial uint32
@@ -142,8 +145,7 @@ func (m *Machine) reconcileTarget(now clock.Instant, t *target) {
 // recordUse refreshes an offer that many dials have used.
 func (t *target) recordUse(now clock.Instant) {
 	t.useCount = max(t.useCount, 0) + 1
-	if t.useCount > maxOfferUseCount && now.Sub(t.offeredAt) >= minOfferAge && !t.retry.isPending {
-		t.offeredAt = now
+	if t.useCount > maxOfferUseCount && now.Sub(t.resolvedAt) >= minOfferAge && !t.retry.isPending {
 		t.resolve(now, false)
 	}
 }
@@ -175,9 +177,13 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 		serial++
 	}
 	t.retry.isPending = true
+	t.resolvedAt = now
 	t.skipsCache = false
 	m.sendResolve(now, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		t.retry.isPending = false
+		if errors.Is(err, apierror.NoTerminator) {
+			t.offered = nil
+		}
 		switch {
 		case err == nil:
 			t.acceptOffer(now, offer, serial, skipsCache)
