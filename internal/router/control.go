@@ -57,7 +57,7 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 			r.logger.Warn("no connection to controller", "address", address, "error", err)
 		}
 		if code == apierror.Conflict {
-			// Another process runs with this router's key.
+			r.suspendLinks()
 			(&liveness.Backoff{Min: protocol.CloseTimeout, Max: protocol.CloseTimeout}).Wait(ctx)
 		}
 	}
@@ -93,4 +93,14 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 		r.node.Pool.Remove(now, session)
 	})
 	return hasAnswered, err
+}
+
+// suspendLinks keeps a duplicate that no controller accepts from replacing the links of the
+// process that runs with the same key.
+func (r *Router) suspendLinks() {
+	r.runStep(nil, func(now clock.Instant) {
+		if !r.node.Pool.IsAvailable() {
+			r.linksSuspendedUntil = now.Add(2 * protocol.CloseTimeout)
+		}
+	})
 }

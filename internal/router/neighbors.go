@@ -57,9 +57,12 @@ func (r *Router) updateLinkDialers(config *wirev1.RouterConfig, isCurrent bool) 
 func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []string) {
 	backoff := liveness.Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}
 	for attempt := 0; ctx.Err() == nil; attempt++ {
-		var hasLink bool
-		r.runStep(nil, func(clock.Instant) { hasLink = r.node.Links.HasLink(peer) })
-		if !hasLink {
+		var shouldDial bool
+		r.runStep(nil, func(now clock.Instant) {
+			isSuspended := now < r.linksSuspendedUntil && !r.node.Pool.IsAvailable()
+			shouldDial = !r.node.Links.HasLink(peer) && !isSuspended
+		})
+		if shouldDial {
 			startedAt := time.Now()
 			config := r.credentials.Credentials().ClientTLS(protocol.Link, pki.RoleRouter)
 			secured, err := transport.DialTLS(ctx, r.network, addresses[attempt%len(addresses)], config)

@@ -85,6 +85,8 @@ type Router struct {
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
+	// linksSuspendedUntil is set when a controller refuses this process as a duplicate.
+	linksSuspendedUntil clock.Instant
 }
 
 // Start listens and connects in the background. It needs no controller to be up.

@@ -148,6 +148,9 @@ func (r *request) Run() {
 	state := g.authority.ReadState()
 	reply, err := r.decide(&state)
 	floor := g.computeIndexFloor(err, r.minIndex, r.token)
+	if len(reply.GetRevalidate().GetDenied()) > 0 {
+		_, floor = g.witness.ReadProgress()
+	}
 	if state.Snapshot.Index() >= floor {
 		r.finish(&state, reply, err)
 		return
@@ -167,7 +170,8 @@ func (r *request) runAtIndex(floor uint64) {
 	_, err := g.authority.WaitForIndex(g.ctx, floor)
 	state := g.authority.ReadState()
 	var reply *wirev1.ControllerMessage
-	if err == nil {
+	// An egress judges a verdict by its index, and needs one even from a controller that stays behind.
+	if err == nil || r.operation == operationRevalidate {
 		reply, err = r.decide(&state)
 	}
 	r.finish(&state, reply, err)

@@ -1,6 +1,7 @@
 package controllers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -18,6 +19,8 @@ type BatchOptions[Item comparable] struct {
 	MaxSize int
 	// IsLive reports whether item still needs an answer.
 	IsLive func(item Item) bool
+	// PrefersLeader, if set, reports whether the request for item should have Call.PrefersLeader.
+	PrefersLeader func(item Item) bool
 	// NewRequest builds the request for items.
 	NewRequest func(items []Item) *wirev1.RouterMessage
 	// HandleReply applies a reply, which may be an error, and returns the index at
@@ -90,7 +93,8 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 		b.pendingCount++
 		b.pool.Call(now, Call{
 			Need: b.Need, MinIndex: b.pool.revocationIndex, Request: b.NewRequest(items),
-			Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) { b.finishBatch(now, items, reply) },
+			PrefersLeader: b.PrefersLeader != nil && slices.ContainsFunc(items, b.PrefersLeader),
+			Finish:        func(now clock.Instant, reply *wirev1.ControllerMessage) { b.finishBatch(now, items, reply) },
 		})
 	}
 }

@@ -49,6 +49,8 @@ type Call struct {
 	Need Need
 	// MinIndex prefers the controllers that have reached it.
 	MinIndex uint64
+	// PrefersLeader asks first the only controller that knows of every acknowledged write.
+	PrefersLeader bool
 	// Device waits for the answer. If it is nil, the request travels in the data
 	// class, and its latency is not measured.
 	Device  *wirev1.Device
@@ -168,6 +170,7 @@ func (c *call) selectTarget() *Session {
 		if best == nil || cmp.Or(
 			preferTrue(c.isCapable(candidate), c.isCapable(best)),
 			preferTrue(!candidate.isOverdue(), !best.isOverdue()),
+			preferTrue(c.PrefersLeader && candidate.status.IsLeader, c.PrefersLeader && best.status.IsLeader),
 			compareKnowledge(candidate, best),
 			preferTrue(!c.isRegionSilent(candidate), !c.isRegionSilent(best)),
 			compareDistance(candidate, best),

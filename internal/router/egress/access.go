@@ -51,6 +51,10 @@ type access struct {
 	// checkedIndex is the index of the last verdict, or 0.
 	checkedIndex uint64
 	usedAt       clock.Instant
+	// openedAt is when the last open arrived, or 0.
+	openedAt clock.Instant
+	// wasHeldWhenAsked says that the last request preferred the leader.
+	wasHeldWhenAsked bool
 	// denial is nil unless the last final verdict was a denial.
 	denial *apiv1.Error
 	// isHeld says that frames wait in held for the next verdict.
@@ -119,6 +123,7 @@ func (e *Egress) recheckAccess(now clock.Instant, entry *access, revocationIndex
 func newRevalidateRequest(entries []*access) *wirev1.RouterMessage {
 	request := &wirev1.RevalidateRequest{Accesses: make([]*wirev1.Access, len(entries))}
 	for index, entry := range entries {
+		entry.wasHeldWhenAsked = entry.isHeld
 		presence := entry.terminator.presence
 		request.Accesses[index] = &wirev1.Access{
 			IdentityId: uint32(entry.identity), IdentityKeyPrefix: entry.keyPrefix, IngressId: uint32(entry.ingress), ServiceId: presence.ServiceId,
@@ -137,6 +142,9 @@ func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, message *w
 			e.releaseHeldFrames(entry, false)
 		case reply == nil:
 			e.settleWithoutVerdict(now, entry)
+		case isDenied[uint32(index)] && entry.mayFollowNewGrant(now):
+			entry.isHeld = true
+			e.checks.Add(entry, now)
 		case isDenied[uint32(index)] && isFinalDenial(now, entry, reply):
 			e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden[uint32(index)])
 		case isDenied[uint32(index)] || entry.denial != nil && reply.Index < entry.checkedIndex:
@@ -149,6 +157,12 @@ func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, message *w
 		}
 	}
 	return reply.GetIndex()
+}
+
+// mayFollowNewGrant reports whether a denial must be put to the leader first. An open from an ingress's
+// cache claims an old index, although it may follow a grant that a follower has not applied yet.
+func (a *access) mayFollowNewGrant(now clock.Instant) bool {
+	return !a.wasHeldWhenAsked && a.openedAt != 0 && now.Sub(a.openedAt) < protocol.HeartbeatInterval
 }
 
 // isFinalDenial reports whether the controller knows of the grant that is claimed. One that has

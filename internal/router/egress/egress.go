@@ -71,6 +71,7 @@ func New(now clock.Instant, environment *machine.Environment, options Options) *
 	e.presenceTimer.Fire = e.reportChanges
 	e.checks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
 		MaxSize: maxCheckBatchSize, IsLive: e.isLive, NewRequest: newRevalidateRequest, HandleReply: e.handleVerdicts,
+		PrefersLeader: func(entry *access) bool { return entry.isHeld },
 	})
 	e.pool.RunAtHeartbeat(e.enforceSessions)
 	e.RunPeriodically(now, protocol.AuditInterval/2, e.sweepAccesses)

@@ -61,6 +61,9 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 	entry.incarnation = header.Incarnation
 	entry.usedAt = now
 	entry.raiseFloor(now, header.Index)
+	if header.Kind == protocol.KindOpen {
+		entry.openedAt = now
+	}
 	mayBeLifted := entry.denial != nil && (header.Kind == protocol.KindOpen || header.Index > entry.denial.Index)
 	switch {
 	case e.pool.IsBlocked(header.Identity):
