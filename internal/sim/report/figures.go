@@ -171,6 +171,9 @@ type Takeover struct {
 func measureTakeovers(analysis *check.Analysis) []Takeover {
 	result := []Takeover{}
 	for _, takeover := range analysis.MeasureTakeovers() {
+		if hasSurvivor := analysis.Truth.CountRunning(takeover.Start) > 0; !hasSurvivor {
+			continue
+		}
 		figure := Takeover{FaultMs: toMilliseconds(takeover.Start), CircuitCount: takeover.CircuitCount, DurationMs: toFigure(takeover.Completed - takeover.Start)}
 		if takeover.Detected != history.Forever {
 			figure.AfterDetectionMs = toFigure(takeover.Completed - takeover.Detected)

@@ -75,7 +75,10 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *p
 		err = errWrongReply
 	}
 	if err == nil && header.kind == requestOnce {
-		err = receiveBody(conn, result.seed, header.downloadBytes, func(int) {})
+		// A large reply takes as long as its share of a line dictates, so it fails only if it stalls.
+		err = receiveBody(conn, result.seed, header.downloadBytes, func(int) {
+			_ = conn.SetReadDeadline(time.Now().Add(d.owner.traffic.ConnectTimeout))
+		})
 	}
 	_ = conn.SetReadDeadline(time.Time{})
 	if err != nil {
