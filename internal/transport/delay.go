@@ -10,10 +10,10 @@ import (
 const (
 	// recoveryRoundTrips is how long after a retransmission the kernel's view of the queue is used.
 	recoveryRoundTrips = 4
-	// lossyRoundTrips is how long after a random loss the hop accepts lossyTargetFactor
-	// times the queue. TCP then delivers in bursts, and idles between them with less.
+	// lossyRoundTrips is how long after a random loss the hop leaves the line's queue to the
+	// kernel, and keeps lossyTargetFactor times its target unsent. TCP then delivers in bursts.
 	lossyRoundTrips   = 32
-	lossyTargetFactor = 5
+	lossyTargetFactor = 4
 	// maxEmptyDelay is the kernel's queueDelay up to which a queue counts as empty.
 	maxEmptyDelay = 3 * time.Millisecond
 )
@@ -100,9 +100,10 @@ func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, ke
 	if kernel.retransmissionCount == 0 || now >= m.recoveringUntil {
 		return delays
 	}
-	forward := kernel.queueDelay + time.Duration(float64(roundTrip)*float64(kernel.unsentSize)/float64(limit))
+	unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(limit))
+	forward := kernel.queueDelay + unsentDelay
 	if now < m.lossyUntil {
-		forward /= lossyTargetFactor
+		forward = unsentDelay / lossyTargetFactor
 	}
 	delays.lowerTo(queueDelays{forward: forward})
 	return delays

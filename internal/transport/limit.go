@@ -27,15 +27,6 @@ const (
 	doublingRounds = 6
 	// saturationRounds is how many rounds a hop counts as saturated after it delayed a frame.
 	saturationRounds = 4
-
-	// The time between two drains is minDrainPeriod, doubled until it has drainPeriodRoundTrips.
-	minDrainPeriod        = time.Second
-	drainPeriodRoundTrips = 12
-	// A hop with a steady limit and no foreign queue drains only once in routineDrainPeriods.
-	routineDrainPeriods = 8
-	// A drain with fewer samples may not have found the queue empty, so the one before it counts too.
-	minDrainSamples  = 8
-	minDrainDuration = 30 * time.Millisecond
 )
 
 // inFlightLimit sizes a hop's bytes in flight, so that the line is full and the
@@ -45,7 +36,7 @@ const (
 type inFlightLimit struct {
 	delayMeter
 	size int
-	// foreign is the queue that the last drain did not remove. Other traffic
+	// foreign is the queue that the last drains did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
 
@@ -64,29 +55,12 @@ type limitRound struct {
 	isClear bool
 }
 
-// limitReduction holds consecutive samples that found a queue of this hop's own.
+// limitReduction holds consecutive samples that found a longer queue than allowed.
 type limitReduction struct {
 	startedAt   clock.Instant
 	sampleCount int
 	// maxSize is the greatest limit that a sample asked for.
 	maxSize int
-}
-
-// limitDrain empties the hop's own queue to measure the foreign one. Drains start
-// at multiples of their period on the wall clock, so the hops that share a line drain together.
-type limitDrain struct {
-	// period is the wall clock at the last sample, in units of minDrainPeriod.
-	period int64
-	// peakSize is the greatest limit since a drain was last due.
-	peakSize    int
-	sampleCount int
-	// isActive holds until a probe from after endsAt is answered.
-	isActive bool
-	// size replaces the limit until endsAt.
-	size   int
-	endsAt clock.Instant
-	// least holds the least delays since the drain started, and previousLeast those of the drain before.
-	least, previousLeast queueDelays
 }
 
 // newInFlightLimit takes the round trip of the handshake, or 0.
@@ -125,7 +99,6 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 			delays = l.excludeRecovery(delays, sample, kernel, l.size)
 		}
 	}
-	l.foreign.lowerTo(delays)
 
 	// Against foreign traffic, the hop may add as much queue again.
 	allowedDelay := max(target, l.foreign.forward)
@@ -135,61 +108,20 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	isClear := ownDelay < allowedDelay/4 && peerDelay < target
 
 	bytesPerNanosecond := float64(sample.inFlight) / float64(sample.roundTrip())
-	size := int(bytesPerNanosecond * float64(sample.roundTrip()+allowedDelay-ownDelay-peerDelay*2/3))
+	excessDelay := ownDelay + peerDelay*2/3 - allowedDelay
+	size := int(bytesPerNanosecond * float64(sample.roundTrip()-excessDelay))
 	size = min(size, 2*sample.inFlight) + additiveSize
 	if isClear {
 		size = max(size, sample.inFlight+sample.inFlight>>(doublingRounds-l.clearRounds))
 	}
 	l.size = min(max(l.size, size), maxLimit)
 
-	if l.advanceDrain(sample, delays, int(bytesPerNanosecond*float64(l.baseRoundTrip))) {
+	if l.advanceDrain(sample, delays) {
 		l.round = limitRound{startedAt: sample.answeredAt}
 	} else {
 		l.advanceRound(sample, isClear)
-		l.advanceReduction(sample, isClear, size)
+		l.advanceReduction(sample, excessDelay > 0, size)
 	}
-}
-
-// advanceDrain reports whether sample belongs to a drain. emptySize is the limit at which no queue would remain.
-func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays, emptySize int) bool {
-	drain := &l.drain
-	if drain.isActive {
-		drain.least.lowerTo(delays)
-		drain.sampleCount++
-		if sample.sentAt >= drain.endsAt {
-			drain.isActive = false
-			l.foreign = drain.least
-			if drain.sampleCount < minDrainSamples {
-				l.foreign.lowerTo(drain.previousLeast)
-			}
-		}
-		return true
-	}
-	roundTrip := l.latency.Smoothed()
-	stride := int64(1)
-	for time.Duration(stride)*minDrainPeriod < drainPeriodRoundTrips*roundTrip {
-		stride *= 2
-	}
-	period := sample.wall.UnixNano() / int64(minDrainPeriod)
-	// A hop that has just become busy has missed the start of the period.
-	isDue := period == drain.period+1 && period%stride == 0
-	drain.period = period
-	drain.peakSize = max(drain.peakSize, l.size)
-	if !isDue {
-		return false
-	}
-	mayHaveForeignQueue := l.size < drain.peakSize*2/3 || drain.least.forward+drain.least.reverse > l.computeTargetDelay()
-	drain.peakSize = 0
-	if !l.isSaturated() || !mayHaveForeignQueue && period%(stride*routineDrainPeriods) != 0 {
-		return false
-	}
-	drain.isActive = true
-	drain.size = max(emptySize*3/4, l.size/4)
-	drain.endsAt = sample.answeredAt.Add(max(roundTrip, minDrainDuration))
-	drain.previousLeast = drain.least
-	drain.least = delays
-	drain.sampleCount = 0
-	return true
 }
 
 // advanceRound counts the rounds without a queue, which set the pace of growth.
@@ -212,13 +144,14 @@ func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
 }
 
 // advanceReduction lowers the limit once every sample for a while has asked for that.
-func (l *inFlightLimit) advanceReduction(sample *delaySample, isClear bool, size int) {
+func (l *inFlightLimit) advanceReduction(sample *delaySample, hasExcess bool, size int) {
 	reduction := &l.reduction
-	if isClear || reduction.sampleCount == 0 {
-		*reduction = limitReduction{startedAt: sample.answeredAt}
-		if isClear {
-			return
-		}
+	if !hasExcess {
+		*reduction = limitReduction{}
+		return
+	}
+	if reduction.sampleCount == 0 {
+		reduction.startedAt = sample.answeredAt
 	}
 	reduction.maxSize = max(reduction.maxSize, size)
 	reduction.sampleCount++

@@ -35,8 +35,9 @@ type bottleneck struct {
 	// freeAt is when the last packet leaves the FIFO.
 	freeAt time.Time
 	// stalls, if set, draws the times in which the receiver is not running. The next one is from stallStart to stallEnd.
-	stalls               *rand.Rand
-	stallStart, stallEnd time.Time
+	stalls                     *rand.Rand
+	stallStart, stallEnd       time.Time
+	meanRunTime, meanStallTime time.Duration
 }
 
 // schedule returns when a packet of size bytes that is sent now arrives.
@@ -49,8 +50,8 @@ func (b *bottleneck) schedule(size int) time.Time {
 	b.freeAt = b.freeAt.Add(time.Duration(float64(size+packetOverhead) * 8 / b.bitsPerSecond * float64(time.Second)))
 	arrivesAt := b.freeAt.Add(b.delay)
 	for b.stalls != nil && !arrivesAt.Before(b.stallEnd) {
-		b.stallStart = b.stallEnd.Add(time.Duration(b.stalls.ExpFloat64() * float64(100*time.Millisecond)))
-		b.stallEnd = b.stallStart.Add(time.Duration(b.stalls.ExpFloat64() * float64(25*time.Millisecond)))
+		b.stallStart = b.stallEnd.Add(time.Duration(b.stalls.ExpFloat64() * float64(b.meanRunTime)))
+		b.stallEnd = b.stallStart.Add(time.Duration(b.stalls.ExpFloat64() * float64(b.meanStallTime)))
 	}
 	if b.stalls != nil && arrivesAt.After(b.stallStart) {
 		return b.stallEnd
