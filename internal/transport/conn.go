@@ -192,6 +192,7 @@ func (c *Conn) DropFlow(flow protocol.Flow) {
 func (c *Conn) releaseEmptyQueue() {
 	if c.queue.isEmpty() {
 		c.queue.root = node{}
+		c.queue.express = nil
 		schedulers.Put(c.queue)
 		c.queue = nil
 	}

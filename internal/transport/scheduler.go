@@ -52,6 +52,8 @@ type scheduler struct {
 	nodes map[nodeKey]*node
 	// lanes[i] is the circuit whose first frame is being fragmented on lane i+1.
 	lanes [laneCount]*node
+	// express lists the sparse circuits of the data class that go ahead of their turn. Some may be gone.
+	express []nodeKey
 }
 
 // sendBudget is what the hop accepts next.
@@ -115,6 +117,9 @@ func (s *scheduler) enqueue(circuit nodeKey, frame queuedFrame, size, quantum in
 	leaf := s.ensureNode(circuit, size, quantum)
 	if leaf.head == nil {
 		leaf.head = queued
+		if circuit.class == classData && leaf.tier == tierSparse && leaf.acquireExpress(headerSize+size) {
+			s.express = append(s.express, circuit)
+		}
 	} else {
 		leaf.tail.next = queued
 	}
@@ -202,12 +207,9 @@ func (s *scheduler) dropCircuit(circuit nodeKey) {
 // It returns 0 if no frame is queued, or if budget does not admit the next one.
 func (s *scheduler) dequeue(output **buffer, budget sendBudget, now clock.Instant) int {
 	for !s.isEmpty() {
-		leaf := &s.root
-		for leaf.key.level != levelCircuit {
-			leaf = leaf.selectChild(budget.quantum)
-		}
+		leaf := s.selectCircuit(budget.quantum)
 		frame := leaf.head
-		isSparse := leaf.tier == tierSparse && frame.payload.size() <= maxSparseSize
+		isSparse := leaf.isSparse()
 		isExpedited := leaf.key.class == classSignaling || leaf.key.class == classData && isSparse
 		if budget.isExpeditedOnly && !isExpedited {
 			return 0
@@ -235,6 +237,24 @@ func (s *scheduler) dequeue(output **buffer, budget sendBudget, now clock.Instan
 	}
 	return 0
 }
+
+// selectCircuit returns the circuit that sends next. The scheduler is not empty.
+func (s *scheduler) selectCircuit(quantum int) *node {
+	selected := s.root.selectChild(quantum)
+	for selected.key.class == classData && len(s.express) > 0 {
+		leaf := s.nodes[s.express[0]]
+		s.express = s.express[1:]
+		if leaf != nil && leaf.isSparse() {
+			return leaf
+		}
+	}
+	for selected.key.level != levelCircuit {
+		selected = selected.selectChild(quantum)
+	}
+	return selected
+}
+
+func (n *node) isSparse() bool { return n.tier == tierSparse && n.head.payload.size() <= maxSparseSize }
 
 // recordWait reports whether the queue of the circuit n is a standing one, given the wait of its next frame.
 func (n *node) recordWait(wait, markDelay time.Duration, now clock.Instant) (isStanding bool) {

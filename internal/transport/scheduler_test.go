@@ -122,6 +122,9 @@ func TestSmallFrameOvertakesEveryBacklog(t *testing.T) {
 		for circuit := range 200 {
 			s.add(protocol.Flow{Identity: 1, Circuit: uint64(circuit)}, 0, 16<<10, 2)
 		}
+		for identity := range 40 {
+			s.add(protocol.Flow{Identity: ids.Identity(10 + identity)}, 0, 16<<10, 2)
+		}
 		s.add(protocol.Flow{}, protocol.FlagUrgent, 1<<20, 1)
 		for range 20 {
 			s.run(5000)
@@ -134,6 +137,25 @@ func TestSmallFrameOvertakesEveryBacklog(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSparseFramesCountAgainstTheirIdentity(t *testing.T) {
+	s := newTestScheduler()
+	flooding := protocol.Flow{Identity: 1, Circuit: 1}
+	for identity := range 4 {
+		s.add(protocol.Flow{Identity: ids.Identity(1 + identity)}, 0, 4<<10, 400)
+	}
+	for range 2000 {
+		if s.getCost(newCircuitKey(flooding, 0)) == 0 {
+			s.add(flooding, 0, 1000, 1)
+		}
+		s.run(1)
+	}
+	totalSize := 0
+	for _, size := range s.sentSizes {
+		totalSize += size
+	}
+	checkShare(t, "the flooding identity", s.sentSizes[flooding]+s.sentSizes[protocol.Flow{Identity: 1}], totalSize, 0.25)
 }
 
 // Fragments of many frames in turn would deliver nothing until nearly all were sent.

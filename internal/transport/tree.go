@@ -27,6 +27,9 @@ const (
 // maxSparseSize has room for an open that takes both routes.
 const maxSparseSize = protocol.MaxDuplicatedOpenSize + protocol.MaxHeaderSize
 
+// maxExpressSize bounds what an identity sends out of turn. An ingress may send 16 times as much.
+const maxExpressSize = 8 << 10
+
 // A tier may send this many bytes for each byte of the tiers below it, so none starves.
 var (
 	classRatios = [tierCount - 1]int{3, 15}
@@ -76,6 +79,8 @@ type node struct {
 	tier           int
 	// deficit is what remains of the node's turn, in bytes.
 	deficit int
+	// expressSize is what the node has sent out of turn, less a quantum for each turn since.
+	expressSize int
 	// cost is the sum of the costs of the frames below the node.
 	cost int
 
@@ -142,10 +147,25 @@ func (n *node) selectChild(quantum int) *node {
 		child.unlink()
 		child.link(tierBacklogged)
 		child.deficit += quantum
+		child.expressSize = max(0, child.expressSize-quantum)
 		if child.next == child {
 			child.deficit = quantum
 		}
 	}
+}
+
+// acquireExpress reports whether the new circuit n must and may send size bytes
+// ahead of the turns of its identity and its ingress, and records that it will.
+func (n *node) acquireExpress(size int) bool {
+	identity := n.parent
+	ingress := identity.parent
+	isWaiting := identity.tier != tierSparse || ingress.tier != tierSparse
+	if !isWaiting || identity.expressSize >= maxExpressSize || ingress.expressSize >= 16*maxExpressSize {
+		return false
+	}
+	identity.expressSize += size
+	ingress.expressSize += size
+	return true
 }
 
 func (n *node) selectTier(quantum int) int {
