@@ -1,0 +1,94 @@
+package egress
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// judgingController answers every check after delay, from the state at its status's index.
+type judgingController struct {
+	protocol.Conn
+	network *judgedEgress
+	session *controllers.Session
+	status  *wirev1.Status
+	delay   time.Duration
+	denies  bool
+}
+
+func (c *judgingController) LastReceived() clock.Instant { return c.network.now }
+
+func (c *judgingController) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
+	request := message.(*wirev1.RouterMessage)
+	reply := &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: c.status}}
+	if request.GetRevalidate() != nil {
+		verdict := &wirev1.RevalidateReply{Index: c.status.Index}
+		if c.denies {
+			verdict.Denied = []uint32{0}
+		}
+		reply = &wirev1.ControllerMessage{RequestId: request.RequestId, Body: &wirev1.ControllerMessage_Revalidate{Revalidate: verdict}}
+	}
+	deliver := func(now clock.Instant) { _ = c.network.pool.Receive(now, c.session, reply) }
+	c.network.Timers.Schedule(&clock.Timer{Fire: deliver}, c.network.now.Add(c.delay))
+}
+
+// judgedEgress is an Egress, and the rest of a router that ignores its pool.
+type judgedEgress struct {
+	*Egress
+	now clock.Instant
+}
+
+func (*judgedEgress) ReportPresence(clock.Instant, *controllers.Session)         {}
+func (*judgedEgress) HandleConfig(clock.Instant, *wirev1.RouterConfig, bool)     {}
+func (*judgedEgress) HandleAvailability(clock.Instant)                           {}
+func (*judgedEgress) HandleRevoke(clock.Instant, ids.Controller, *wirev1.Revoke) {}
+func (*judgedEgress) HandleRemoval(clock.Instant)                                {}
+func (*judgedEgress) NewHeartbeat() *wirev1.Heartbeat                            { return &wirev1.Heartbeat{} }
+
+func (e *judgedEgress) runFor(duration time.Duration) {
+	for end := e.now.Add(duration); e.Timers.Deadline() <= end; e.Timers.Advance(e.now) {
+		e.now = max(e.now, e.Timers.Deadline())
+	}
+}
+
+// Access was granted at index 1 and deleted at index 2, which is all that the near follower has applied.
+func TestOnlyTheLeaderDeniesARecentOpen(t *testing.T) {
+	for _, isGrantedAgain := range []bool{true, false} {
+		environment := &machine.Environment{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
+		state, err := controllers.LoadStateStore("", &pki.Credentials{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		e := &judgedEgress{now: 1}
+		e.Egress = New(e.now, environment, Options{Pool: controllers.NewPool(e.now, environment, controllers.Options{Clock: clock.System{}, State: state, Handler: e})})
+		follower := &judgingController{network: e, status: &wirev1.Status{Ready: true, Index: 2}, delay: time.Millisecond, denies: true}
+		leader := &judgingController{network: e, status: &wirev1.Status{Ready: true, Index: 2, IsLeader: true}, delay: 70 * time.Millisecond, denies: !isGrantedAgain}
+		for index, controller := range []*judgingController{follower, leader} {
+			if controller.session, err = e.pool.Add(e.now, ids.Controller(index+1), nil, controller); err != nil {
+				t.Fatal(err)
+			}
+		}
+		e.runFor(100 * time.Millisecond)
+
+		bound := &terminator{presence: &wirev1.Presence{Binding: 7}}
+		e.terminators.Set(7, bound)
+		// The header has no path, so a denial sends no frame.
+		open := &protocol.Header{Kind: protocol.KindOpen, Binding: 7, Identity: 5, Index: 1}
+		if !e.admitSegment(e.now, bound, 0, open, nil) {
+			t.Fatal("the first open was held")
+		}
+		e.runFor(protocol.ReportInterval + 200*time.Millisecond)
+		if entry := e.accesses.Values()[0]; (entry.denial == nil) != isGrantedAgain || entry.isHeld {
+			t.Errorf("is_granted_again=%t: denial=%v is_held=%t", isGrantedAgain, entry.denial, entry.isHeld)
+		}
+	}
+}
