@@ -52,7 +52,12 @@ func (g *Gateway) runStatusLoop() {
 				interval = earlyStatusInterval
 			}
 			dueAt = dueAt.Add(interval / statusSlotCount)
-			timer.Reset(dueAt.Sub(clock.ReadProcessClock()))
+			remaining := dueAt.Sub(clock.ReadProcessClock())
+			// Under overload each wait queues behind thousands of readers, so a late round does not wait again.
+			if remaining <= 0 && g.ctx.Err() == nil {
+				continue
+			}
+			timer.Reset(remaining)
 			select {
 			case <-timer.C:
 			case <-g.ctx.Done():
