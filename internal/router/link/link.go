@@ -107,11 +107,6 @@ func (l *Link) describe() *wirev1.LinkState {
 // send also uses a link that is not up, since it may only be slow.
 func (l *Link) send(now clock.Instant, flow protocol.Flow, flags protocol.Flags, header, body []byte) {
 	l.conn.Send(flow, protocol.FrameRouted, flags, header, body)
-	if flags&protocol.FlagUrgent != 0 {
-		// An endpoint is testing this route, so the link is probed unless something arrives soon.
-		l.detector.Expect(now.Add(meshTimers.MinMargin))
-		l.table.Timers.ScheduleBy(&l.timer, l.detector.Deadline())
-	}
 	if now.Sub(l.probedAt) >= sampleInterval {
 		l.sendProbe(now)
 	}
