@@ -24,6 +24,14 @@ The evidence is instead an acknowledgment of something that was *sent later*. On
 
 **Silence.** The first version counted timeouts, and reset a stream among 1,000 on 2 Mbit/s whose probes had all been denied credit. Now only unanswered pings count, and a stream pings without credit after 15 s.
 
+**Lateness.** A simulator run on an overloaded machine took 550 writes for each connect, which pointed at the probes. No round trip was sampled while a probe was outstanding, to avoid ambiguity,
+so a stream whose round trip had grown never learned it. With the round trip raised from 76 to 280 ms:
+
+| Frames | Before | After |
+|---|---|---|
+| 100 messages | 610 | At most 220. An acknowledgment on the current route is a sample |
+| One connect | 12 | 4. The first timeout of a doubled open only checks the ingress, and an unmeasured host waits three timeouts |
+
 ## Marks
 
 Goodput through one FIFO that marks after 25 ms, for 60 s:

@@ -85,7 +85,7 @@ func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, heade
 	}
 	route := owner.learnRoutes(now, header, isNewest)
 	if isMoving {
-		host.attach(owner, route, header, &incoming)
+		host.attach(now, owner, route, header, &incoming)
 	}
 	if envelope.IsOpen() && incoming.Has(stream.FlagDatagram) {
 		// Each open of a flow repeats the datagram that the first one delivered.
@@ -150,7 +150,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	l.endpoint.charge(source.account, usage{streamCount: 1})
 	owner := l.findAssociation(now, header)
 	route := owner.learnRoutes(now, header, true)
-	host.attach(owner, route, header, &incoming)
+	host.attach(now, owner, route, header, &incoming)
 	host.receive(now, route, flags, &incoming)
 	if !host.HasEnded() {
 		l.config.Accept(now, &host.Stream)

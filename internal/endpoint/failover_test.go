@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -331,4 +332,41 @@ func TestDatagramsFailOverWithoutRetransmission(t *testing.T) {
 			t.Errorf("received %d datagrams, expected a gap and then the last", len(received))
 		}
 	})
+}
+
+func TestLatenessAddsLittleLoad(t *testing.T) {
+	const messageCount = 100
+	n := newNetwork(t, 1, Config{})
+	established, _ := n.connect(DialOptions{})
+	for index := range n.routes {
+		n.routes[index].oneWay = 140 * time.Millisecond
+	}
+	frames := n.capture()
+	for range messageCount {
+		must(established.Write(n.now, []byte("scan")))
+		n.run(time.Second)
+	}
+	if limit := 2 * messageCount * 11 / 10; len(*frames) > limit {
+		t.Errorf("%d late messages took %d frames, expected at most %d", messageCount, len(*frames), limit)
+	}
+	*frames = nil
+	n.accept = func(now clock.Instant, incoming *Stream) { must(incoming.Write(now, []byte("reply"))) }
+	n.dial(DialOptions{EarlyData: []byte("request")})
+	if n.run(time.Second); len(*frames) != 4 {
+		t.Errorf("a late connect took %d frames, expected two opens, a reply and its acknowledgment", len(*frames))
+	}
+}
+
+func TestIdleStreamForgetsOldQueue(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	n.routes[0].busyUntil[toClient] = n.now.Add(200 * time.Millisecond)
+	must(host.Write(n.now, []byte("queued")))
+	n.run(10 * time.Second)
+	n.readAll(client.Stream)
+	n.setRouteDown(protocol.RouteFirst, true)
+	must(host.Write(n.now, []byte("push")))
+	if elapsed := n.runUntil(time.Minute, client.IsReadable); elapsed > 170*time.Millisecond {
+		t.Errorf("elapsed=%s", elapsed)
+	}
 }

@@ -74,14 +74,14 @@ func (s *Stream) Reject(now clock.Instant, cause error) error {
 }
 
 // attach makes the circuit of an open the stream's own.
-func (h *hostEnd) attach(owner *association, route stream.Route, header *protocol.Header, open *stream.Segment) {
+func (h *hostEnd) attach(now clock.Instant, owner *association, route stream.Route, header *protocol.Header, open *stream.Segment) {
 	h.leaveCircuit()
 	h.association = owner
 	h.sequence = header.Sequence
 	h.index = header.Index
 	h.expiresAt = clock.Never
 	owner.streams[h.sequence] = h
-	h.machine.Attach(&owner.routes, route, max(header.RoundTrip, open.RoundTrip))
+	h.machine.Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
 }
 
 func (h *hostEnd) leaveCircuit() {

@@ -45,6 +45,10 @@ type Machine struct {
 	receiver receiver
 	recovery recovery
 	latency  liveness.Estimator
+	// estimate is the round trip that the circuit came with. latency holds it until isMeasured.
+	estimate time.Duration
+	// measuredAt is when latency got its last sample, or the estimate.
+	measuredAt clock.Instant
 	// counter is that of the last segment sent.
 	counter uint64
 	// resetCause is the payload of FlagReset, and is empty unless this end has aborted.
@@ -56,6 +60,7 @@ type Machine struct {
 	generation uint8
 	isAccepted bool
 	isHost     bool
+	isMeasured bool
 	// isStopped means that the stream has ended, and only repeats its last acknowledgment or its reset.
 	isStopped bool
 }
@@ -79,7 +84,7 @@ func (m *Machine) Open(now clock.Instant, routes *Routes, roundTrip time.Duratio
 	if m.counter > 0 {
 		outgoing.Flags |= FlagPing
 	}
-	m.attach(routes, roundTrip, linkOpening)
+	m.attach(now, routes, roundTrip, linkOpening)
 	m.generation++
 	m.sender.takeSegment(now, &outgoing, sizeLimit)
 	outgoing.Flags &^= FlagAckNow
@@ -88,8 +93,8 @@ func (m *Machine) Open(now clock.Instant, routes *Routes, roundTrip time.Duratio
 }
 
 // Attach moves a host's end to the circuit of an open that arrived on route.
-func (m *Machine) Attach(routes *Routes, route Route, roundTrip time.Duration) {
-	m.attach(routes, roundTrip, linkAttached)
+func (m *Machine) Attach(now clock.Instant, routes *Routes, route Route, roundTrip time.Duration) {
+	m.attach(now, routes, roundTrip, linkAttached)
 	m.route = route
 	// The client goes on only when it is answered.
 	if m.counter > 0 {
@@ -98,7 +103,7 @@ func (m *Machine) Attach(routes *Routes, route Route, roundTrip time.Duration) {
 }
 
 // attach assumes that everything in flight was lost.
-func (m *Machine) attach(routes *Routes, roundTrip time.Duration, state link) {
+func (m *Machine) attach(now clock.Instant, routes *Routes, roundTrip time.Duration, state link) {
 	const defaultRoundTrip = 100 * time.Millisecond
 	if roundTrip <= 0 && !m.isHost {
 		roundTrip = defaultRoundTrip
@@ -107,6 +112,9 @@ func (m *Machine) attach(routes *Routes, roundTrip time.Duration, state link) {
 	m.link = state
 	m.latency = liveness.Estimator{}
 	m.latency.Observe(roundTrip)
+	m.estimate = roundTrip
+	m.measuredAt = now
+	m.isMeasured = false
 	m.sender.congestion.restart()
 	m.sender.rewind()
 	m.recovery.reset()
@@ -162,7 +170,7 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 		m.answerAfterEnd(now, route, incoming)
 		return nil
 	}
-	if err := m.receiveAck(now, incoming, isNewest); err != nil {
+	if err := m.receiveAck(now, route, incoming, isNewest); err != nil {
 		return err
 	}
 	if incoming.Has(FlagAckNow) {
@@ -191,7 +199,7 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 	return nil
 }
 
-func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool) error {
+func (m *Machine) receiveAck(now clock.Instant, route Route, incoming *Segment, isNewest bool) error {
 	sender := &m.sender
 	if incoming.Ack > sender.highest || incoming.Echo > m.counter {
 		return fmt.Errorf("%w: ack=%d sent=%d, echo=%d counter=%d", ErrProtocol, incoming.Ack, sender.highest, incoming.Echo, m.counter)
@@ -202,9 +210,9 @@ func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool
 		if sender.timedOffset != 0 && incoming.Ack >= sender.timedOffset {
 			sender.timedOffset = 0
 			sender.congestion.queueDelay = max(0, now.Sub(sender.timedAt)-m.latency.Minimum())
-			// During a probe or an open, the acknowledgment may answer a later copy.
-			if m.recovery.probe == 0 && m.link == linkAttached {
-				m.latency.Observe(now.Sub(sender.timedAt))
+			// An answer to a probe or to an open may be for a later copy.
+			if m.link == linkAttached && !incoming.Has(FlagPong) && (m.recovery.probe == 0 || route == m.route) {
+				m.observeRoundTrip(now, sender.timedAt)
 				m.routes.recordDelivery(m.route, sender.timedAt)
 			}
 		}
@@ -231,6 +239,16 @@ func (m *Machine) receiveAck(now clock.Instant, incoming *Segment, isNewest bool
 		m.recovery.recordProgress()
 	}
 	return nil
+}
+
+// observeRoundTrip adds a sample. The first replaces the estimate, which would otherwise stay the minimum.
+func (m *Machine) observeRoundTrip(now, sentAt clock.Instant) {
+	if !m.isMeasured {
+		m.latency = liveness.Estimator{}
+	}
+	m.latency.Observe(now.Sub(sentAt))
+	m.measuredAt = now
+	m.isMeasured = true
 }
 
 // transmit completes outgoing with the state of the incoming half, and sends it.

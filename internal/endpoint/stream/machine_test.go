@@ -63,7 +63,7 @@ func FuzzMachine(f *testing.F) {
 		machine.Initialize(checkedOutput{t}, account, isHost)
 		machine.Write(make([]byte, 40<<10))
 		if isHost {
-			machine.Attach(&Routes{}, 0, time.Millisecond)
+			machine.Attach(now, &Routes{}, 0, time.Millisecond)
 		} else {
 			machine.Open(now, &Routes{}, time.Millisecond)
 		}

@@ -16,6 +16,8 @@ const (
 	maxProbeInterval = 2 * time.Second
 	// maxIdleProbeInterval bounds the backoff of probes for a closed window.
 	maxIdleProbeInterval = 4 * time.Second
+	// queueMemory is the idle time after which the queueing in past round trips no longer counts.
+	queueMemory = 5 * time.Second
 	// maxRepairSize bounds the data that a probe repeats.
 	maxRepairSize = 1 << 10
 	// minUnansweredPings is the number of pings in a row before silence counts,
@@ -96,23 +98,37 @@ func (m *Machine) updateTimeout(now clock.Instant) {
 		r.silentSince = 0
 		return
 	}
-	if r.silentSince == 0 {
+	wasIdle := r.silentSince == 0
+	if wasIdle {
 		r.silentSince = now
 	}
 	if r.overdueAt != clock.Never {
 		return
 	}
-	margin := overdueMargin
-	if m.sender.ackRequested <= m.sender.acked {
-		margin += ackDelay
-	}
-	timeout := m.latency.Timeout(margin)
+	timeout := m.computeTimeout(now, wasIdle)
 	backoff := min(timeout<<min(r.timeoutCount, 8), maxProbeInterval)
 	if !isAwaitingAnswer {
 		backoff = min(timeout<<min(r.idleProbeCount+1, 8), maxIdleProbeInterval)
 	}
 	r.armedAt = now
 	r.overdueAt = now.Add(max(timeout, backoff))
+}
+
+// computeTimeout returns the time after which an answer is overdue, without backoff.
+func (m *Machine) computeTimeout(now clock.Instant, wasIdle bool) time.Duration {
+	margin := overdueMargin
+	if m.sender.ackRequested <= m.sender.acked {
+		margin += ackDelay
+	}
+	switch age := now.Sub(m.measuredAt); {
+	case wasIdle && age > queueMemory:
+		// A stream's only sample may have been queued too.
+		return min(m.latency.Minimum(), m.estimate*5/4) + margin
+	case m.isHost && !m.isMeasured && age <= ackDelay:
+		// An open has just proven the route, and its estimate leaves out queues and the host's own line.
+		return 3 * m.latency.Timeout(margin)
+	}
+	return m.latency.Timeout(margin)
 }
 
 // MeasureSilence returns for how long the peer has left repeated probes unanswered, or 0.
@@ -152,7 +168,10 @@ func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	increment(&r.timeoutCount)
 	increment(&r.unansweredCount)
 	isRouteProven := m.link == linkAttached && m.routes[m.route].provenAt > r.armedAt && r.unansweredCount <= maxSharedProofs
+	isOnBothRoutes := m.link == linkOpening && m.sender.flightSize() <= m.computeRepeatedOpenSize()
 	switch {
+	case isOnBothRoutes && r.timeoutCount == 1:
+		// Two copies are more likely late than lost, so at first only the ingress is checked.
 	case !m.account.takeProbe(now) && now.Sub(r.silentSince) < maxUnprobedSilence:
 	case m.link == linkOpening:
 		increment(&r.pingCount)
@@ -241,7 +260,7 @@ func (m *Machine) updateRoute(now clock.Instant, route Route, incoming *Segment,
 func (m *Machine) completeRequest(now clock.Instant, incoming *Segment) {
 	r := &m.recovery
 	if incoming.Echo == r.request || r.timeoutCount == 0 {
-		m.latency.Observe(now.Sub(r.requestedAt))
+		m.observeRoundTrip(now, r.requestedAt)
 	}
 	r.request = 0
 	r.timeoutCount = 0
@@ -274,7 +293,7 @@ func (m *Machine) handlePong(now clock.Instant, route Route) {
 	}
 	if r.moveAt == clock.Never {
 		r.candidate = route
-		r.moveAt = r.probedAt.Add(max(now.Sub(r.probedAt), m.latency.Minimum())*5/4 + moveMargin)
+		r.moveAt = r.probedAt.Add(max(now.Sub(r.probedAt), min(m.latency.Minimum(), m.estimate*5/4))*5/4 + moveMargin)
 		// The first repair may have repeated bytes whose acknowledgment was lost. These are the ones that the peer lacks.
 		if m.sender.flightSize() > 0 && r.timeoutCount == 0 {
 			m.sendRepair(now, route, 0)
