@@ -37,6 +37,8 @@ type selection struct {
 	err error
 	// reconnectAt is when an idle client replaces a lost ingress, and surveyAt when it measures the next router.
 	reconnectAt, surveyAt clock.Instant
+	// forbiddenAt is when policy last refused a router, or 0.
+	forbiddenAt clock.Instant
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
 	pinned string
 	roams  waitList
@@ -111,6 +113,7 @@ func (m *Machine) reconcileRouters(now clock.Instant) {
 			a.scheduleTimer()
 		}
 	}
+	m.retryForbiddenRouters(now)
 	if next := m.selectIngress(now); next != nil && next != s.ingress {
 		m.adoptIngress(now, next)
 	}

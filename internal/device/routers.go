@@ -21,6 +21,8 @@ const (
 	connectTimeout = 4 * time.Second
 	// rebindInterval is the longest delay between a host's attempts at one of its preferred routers.
 	rebindInterval = 120 * time.Millisecond
+	// forbiddenTime is how long a client that has another router avoids one that policy has refused.
+	forbiddenTime = 5 * time.Minute
 	// Round trips below nearRoundTrip rank equally, as do those within tierRatio of each other.
 	nearRoundTrip = 5 * time.Millisecond
 	tierRatio     = 1.5
@@ -120,14 +122,35 @@ func (m *Machine) recordRoundTrip(r *router, roundTrip time.Duration) {
 }
 
 // forbidRouter avoids r for a while, and reports whether another router may be allowed.
+// A host's bind tests the router harmlessly, but a client would have to move there.
 func (m *Machine) forbidRouter(now clock.Instant, r *router) (hasAlternative bool) {
 	if !r.isForbidden(now) {
-		r.forbidden.postpone(m, now, &apierror.Error{Code: apierror.PermissionDenied, RetryAfter: lingerTime})
+		delay := forbiddenTime
+		if m.listeners.Len() > 0 {
+			delay = lingerTime
+		}
+		r.forbidden.postpone(m, now, &apierror.Error{Code: apierror.PermissionDenied, RetryAfter: delay})
+		m.selection.forbiddenAt = now
 		m.invalidate(now)
 	}
-	return slices.ContainsFunc(m.selection.routers, func(other *router) bool {
-		return !other.isForbidden(now) && other.retry.err == nil
-	})
+	return m.selection.hasCandidate(now)
+}
+
+// hasCandidate reports whether some router is neither forbidden nor failing.
+func (s *selection) hasCandidate(now clock.Instant) bool {
+	return slices.ContainsFunc(s.routers, func(r *router) bool { return !r.isForbidden(now) && r.retry.err == nil })
+}
+
+// retryForbiddenRouters lets a waiting call try them again once nothing else is left.
+func (m *Machine) retryForbiddenRouters(now clock.Instant) {
+	s := &m.selection
+	if s.forbiddenAt == 0 || now.Sub(s.forbiddenAt) < settleTime || s.hasCandidate(now) || !m.hasWaitingCall() {
+		return
+	}
+	s.forbiddenAt = 0
+	for _, r := range s.routers {
+		r.forbidden = retry{}
+	}
 }
 
 // countNeededRouters returns how many healthy attachments the device should have.
@@ -336,7 +359,6 @@ func (m *Machine) removeAttachment(now clock.Instant, a *Attachment, cause error
 	if s.ingress == a {
 		s.ingress = nil
 		s.reconnectAt = now.Add(m.drawDuration(reconnectJitter, 0.1, 1))
-		r.forbidden = retry{}
 	}
 	if a.state == stateReady {
 		r.wasDraining = a.isDraining
