@@ -160,11 +160,22 @@ func (c *call) mayKnowBetter(candidate *Session) bool {
 	return !isDenial(c.failure) || candidate.status.IsLeader || candidate.status.Index > c.failure.Index
 }
 
+// isInformed reports whether candidate knows of every revocation that the router has heard of.
+// A current controller's reported index may be one status old.
+func (c *call) isInformed(candidate *Session) bool {
+	return candidate.status.Index >= c.pool.revocationIndex || candidate.isYoungerThan(currentAge)
+}
+
+// selectTarget asks no controller that could allow what is revoked, while an informed one can answer.
 func (c *call) selectTarget() *Session {
+	hasInformed := c.pool.hasResponsive(func(other *Session) bool { return c.isInformed(other) && c.isCapable(other) && !other.isOverdue() })
 	var best *Session
 	for _, candidate := range c.pool.sessions {
 		wasAsked := slices.ContainsFunc(c.attempts, func(sent attempt) bool { return sent.target == candidate })
 		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayKnowBetter(candidate) {
+			continue
+		}
+		if hasInformed && !c.isInformed(candidate) {
 			continue
 		}
 		if best == nil || cmp.Or(
