@@ -288,7 +288,8 @@ func (c *Channel) handleLoss(now clock.Instant, cause error) {
 	}
 	c.remote.lossCause = cause
 	c.requestCircuit()
-	c.machine().invalidate(now)
+	// Circuits end in bursts, which the timer turns into one reconcile.
+	c.machine().wakeBy(now)
 }
 
 // requestCircuit adds the stream to the next batch that moves to the ingress.

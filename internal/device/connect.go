@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,10 @@ const closeFlushTimeout = time.Second
 // A service view is the largest frame.
 var connectionLimits = transport.Limits{MaxFrameSize: 16 << 20, MaxQueueSize: 32 << 20}
 
-var errNotNeeded = errors.New("a better router has answered")
+var (
+	errNotNeeded = errors.New("a better router has answered")
+	errTimeout   = errors.New("the connection or its TLS handshake timed out")
+)
 
 // attemptNetwork opens the TCP connection of one attachment, and asks the machine whether to use it.
 type attemptNetwork struct {
@@ -29,6 +33,8 @@ type attemptNetwork struct {
 	client     *Client
 	attachment *Attachment
 	timeout    time.Duration
+	// timer cancels the attempt.
+	timer *time.Timer
 }
 
 func (n *attemptNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -36,23 +42,28 @@ func (n *attemptNetwork) Dial(ctx context.Context, address string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	var isNeeded bool
+	var handshakeTimeout time.Duration
 	n.client.Run(func(now clock.Instant, machine *Machine) {
-		isNeeded = machine.HandleReachable(now, n.attachment, roundTrip)
+		handshakeTimeout = machine.HandleReachable(now, n.attachment, roundTrip)
 	})
-	if !isNeeded {
+	if handshakeTimeout == 0 {
 		_ = conn.Close()
 		return nil, errNotNeeded
 	}
+	n.timer.Reset(handshakeTimeout)
 	return conn, nil
 }
 
 func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 	router := attachment.Router()
-	network := &attemptNetwork{Network: c.options.Network, client: c, attachment: attachment, timeout: timeout}
-	secured, err := transport.DialTLS(c.lifetime, network, router.Address, c.Credentials().ClientTLS(protocol.Edge, pki.RoleRouter))
+	ctx, cancel := context.WithCancelCause(c.lifetime)
+	defer cancel(nil)
+	timer := time.AfterFunc(transport.ConnectTimeout, func() { cancel(errTimeout) })
+	defer timer.Stop()
+	network := &attemptNetwork{Network: c.options.Network, client: c, attachment: attachment, timeout: timeout, timer: timer}
+	secured, err := transport.DialTLS(ctx, network, router.Address, c.Credentials().ClientTLS(protocol.Edge, pki.RoleRouter))
 	if err != nil {
-		c.reportDisconnect(attachment, err)
+		c.reportDisconnect(attachment, cmp.Or(context.Cause(ctx), err))
 		return
 	}
 	conn := transport.NewConn(secured, connectionLimits)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -242,4 +244,26 @@ func TestIngressChangesAfterLease(t *testing.T) {
 	n.setState(n.routers[0], routerRefusing)
 	n.transfer(stream, host.accepted[0])
 	device.dial()
+}
+
+func TestRefusalsShareOneBudget(t *testing.T) {
+	const dialCount = 10
+	n := newTestNetwork(t, lan)
+	host := n.newDevice(nil)
+	host.Listen(n.now, ListenOptions{Service: testService, RouterCount: 1, Accept: func(now clock.Instant, incoming *endpoint.Stream) {
+		n.requireNoError(incoming.Reject(now, errors.New("connection refused")))
+	}}, func(_ *Listener, err error) { n.requireNoError(err) })
+	n.runFor(time.Second)
+	device := n.newDevice(nil)
+	for range dialCount - 1 {
+		device.Dial(n.now, DialRequest{Service: testService, Network: "tcp"}, func(*Channel, error) { t.Error("a dial ended before its deadline") })
+	}
+	_, elapsed, err := device.tryDial("request")
+	if !errors.Is(err, apierror.Rejected) {
+		t.Errorf("error=%v, expected REJECTED", err)
+	}
+	roundLimit := uint64(2 * elapsed.Seconds())
+	if stats := device.Stats(); stats.Resolves > roundLimit || stats.DialAttempts > dialCount*roundLimit {
+		t.Errorf("stats=%+v after %s, expected at most %d rounds", stats, elapsed, roundLimit)
+	}
 }

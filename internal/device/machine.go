@@ -47,7 +47,7 @@ type Config struct {
 // Output performs a Machine's I/O. No method may block or call the Machine.
 type Output interface {
 	// Connect opens a TCP connection within timeout, which excludes name resolution, and
-	// calls HandleReachable. If that returns true it completes TLS and calls
+	// calls HandleReachable. If that returns a timeout it completes TLS and calls
 	// HandleConnected, then HandleFrame for each frame. Any failure goes to HandleDisconnect.
 	Connect(attachment *Attachment, timeout time.Duration)
 	// FetchIDToken is answered by HandleIDToken.

@@ -157,18 +157,23 @@ func (d *testDevice) Connect(attachment *Attachment, timeout time.Duration) {
 		n.schedule(r.roundTrip, func() { d.HandleDisconnect(n.now, attachment, errors.New("connection refused")) })
 	default:
 		n.schedule(r.roundTrip, func() {
-			if d.HandleReachable(n.now, attachment, r.roundTrip) {
+			if handshakeTimeout := d.HandleReachable(n.now, attachment, r.roundTrip); handshakeTimeout != 0 {
 				d.handshakeCount++
-				d.shakeHands(r, attachment)
+				d.runHandshake(r, attachment, handshakeTimeout)
 			}
 		})
 	}
 }
 
-func (d *testDevice) shakeHands(r *testRouter, attachment *Attachment) {
+func (d *testDevice) runHandshake(r *testRouter, attachment *Attachment, timeout time.Duration) {
 	n := d.network
 	conn := &testConn{device: d, router: r, attachment: attachment}
 	r.conns = append(r.conns, conn)
+	n.schedule(timeout, func() {
+		if attachment.conn == nil {
+			d.HandleDisconnect(n.now, attachment, context.DeadlineExceeded)
+		}
+	})
 	r.runWhenUp(func() {
 		n.schedule(r.roundTrip, func() { d.HandleConnected(n.now, attachment, r.id, conn) })
 	})

@@ -19,6 +19,8 @@ const (
 	staggerGrowth = 3
 	// connectTimeout applies to a router whose round trip is unknown or may have grown.
 	connectTimeout = 4 * time.Second
+	// maxHandshakeTimeout is long, because an abandoned handshake only adds load to a busy router.
+	maxHandshakeTimeout = 30 * time.Second
 	// rebindInterval is the longest delay between a host's attempts at one of its preferred routers.
 	rebindInterval = 120 * time.Millisecond
 	// forbiddenTime is how long a client that has another router avoids one that policy has refused.
@@ -40,6 +42,8 @@ type router struct {
 	// attemptCount counts the attempts since the last TCP connection, the last of them at attemptedAt.
 	attemptCount int
 	attemptedAt  clock.Instant
+	// handshakeCount counts the handshakes since the last Welcome.
+	handshakeCount int
 	// roundTrip is 0 until the router has been reached.
 	roundTrip time.Duration
 	// forbidden spaces the uses of a router that policy has refused.
@@ -272,7 +276,7 @@ func (m *Machine) connect(now clock.Instant, r *router, isPolled bool) {
 	if slices.ContainsFunc(m.selection.attachments, func(a *Attachment) bool { return a.isSuspect }) {
 		window = stretchWindow(window, m.countLate(now)-1)
 	}
-	r.attachment = &Attachment{machine: m, router: r, expectedBy: now.Add(window)}
+	r.attachment = &Attachment{machine: m, router: r, isPolled: isPolled, expectedBy: now.Add(window)}
 	r.attemptCount++
 	r.attemptedAt = max(now, 1)
 	m.selection.attachments = append(m.selection.attachments, r.attachment)
@@ -309,11 +313,11 @@ func (r *router) selectConnectTimeout(isPolled bool) time.Duration {
 	return connectTimeout << ((r.attemptCount - 1) % 3)
 }
 
-// HandleReachable reports that the TCP connection took roundTrip, and returns
-// whether to start TLS. A slow line cannot carry many handshakes at once.
-func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip time.Duration) (shouldHandshake bool) {
+// HandleReachable reports that the TCP connection took roundTrip. It returns the timeout of
+// the TLS handshake, or 0 for none to start: a slow line cannot carry many at once.
+func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip time.Duration) (handshakeTimeout time.Duration) {
 	if a.state != stateConnecting {
-		return false
+		return 0
 	}
 	r := a.router
 	r.attemptCount = 0
@@ -337,8 +341,13 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 		}
 	}
 	neededCount := m.countNeededRouters()
-	shouldHandshake = betterCount < neededCount && expectedCount <= neededCount
-	if shouldHandshake {
+	if betterCount < neededCount && expectedCount <= neededCount {
+		handshakeTimeout = maxHandshakeTimeout
+		if a.isPolled {
+			// A router that restarts during a handshake sends no reset.
+			handshakeTimeout = stretchWindow(connectStagger+4*roundTrip, r.handshakeCount)
+		}
+		r.handshakeCount++
 		a.state = stateHandshaking
 		a.expectedBy = now.Add(stretchWindow(connectStagger+3*roundTrip, lateCount))
 	} else {
@@ -347,7 +356,7 @@ func (m *Machine) HandleReachable(now clock.Instant, a *Attachment, roundTrip ti
 	}
 	m.invalidate(now)
 	m.finishInput(now)
-	return shouldHandshake
+	return handshakeTimeout
 }
 
 // removeAttachment records why a ends, and when its router may be tried again.
@@ -375,7 +384,7 @@ func (m *Machine) removeAttachment(now clock.Instant, a *Attachment, cause error
 	}
 	s.err = apierror.New(apierror.Unavailable, "router %q at %s: %v", r.Name, r.Address, cause)
 	r.retry.postpone(m, now, s.err)
-	if a.state == stateConnecting && m.listeners.Len() > 0 && slices.Index(s.routers, r) < m.countNeededRouters() {
+	if a.state == stateConnecting && a.isPolled {
 		r.retry.foregroundAt = min(r.retry.foregroundAt, now.Add(m.drawDuration(rebindInterval, 0.5, 1)))
 	}
 	m.sortRouters()

@@ -211,6 +211,19 @@ func TestHostRebindsThroughRestartedRouter(t *testing.T) {
 	}
 }
 
+func TestHostOutlastsRestartDuringHandshake(t *testing.T) {
+	n := newTestNetwork(t, lan)
+	n.routers[0].state = routerFrozen
+	n.schedule(10*time.Millisecond, func() {
+		n.routers[0].held = nil
+		n.setState(n.routers[0], routerUp)
+	})
+	start := n.now
+	if n.startHost(); n.now.Sub(start) > 500*time.Millisecond {
+		t.Errorf("the bind took %s, expected at most 500ms", n.now.Sub(start))
+	}
+}
+
 func TestLearnsAddressesThroughRouter(t *testing.T) {
 	n := newTestNetwork(t, lan, lan)
 	n.directoryDigest = 1

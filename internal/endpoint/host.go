@@ -156,8 +156,7 @@ func (h *hostEnd) abort(now clock.Instant, cause error) {
 		h.machine.Abort(now, abortCause)
 		return
 	}
-	var coded *apierror.Error
-	if !errors.As(cause, &coded) || coded.Code == apierror.CircuitLost {
+	if code, isCoded := errors.AsType[apierror.Code](cause); !isCoded || code == apierror.CircuitLost {
 		cause = apierror.New(apierror.Rejected, "%v", cause)
 	}
 	h.machine.Stop()
