@@ -210,6 +210,9 @@ func (p *Pool) HasIndex(index uint64) bool {
 	return p.hasResponsive(func(session *Session) bool { return session.status.Index >= index })
 }
 
+// HasCurrent reports whether a responsive controller had a fresh lease at the last heartbeat.
+func (p *Pool) HasCurrent() bool { return p.hasCurrent }
+
 // IsAvailable reports whether any controller is responsive.
 func (p *Pool) IsAvailable() bool { return p.HasIndex(0) }
 

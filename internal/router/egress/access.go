@@ -136,27 +136,43 @@ func newRevalidateRequest(entries []*access) *wirev1.RouterMessage {
 func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetRevalidate()
 	isDenied, isRouterForbidden := newSet(reply.GetDenied()), newSet(reply.GetRouterForbidden())
-	for index, entry := range entries {
-		switch {
-		case !e.isLive(entry):
-			e.releaseHeldFrames(entry, false)
-		case reply == nil:
-			e.settleWithoutVerdict(now, entry)
-		case isDenied[uint32(index)] && entry.mayFollowNewGrant(now):
-			entry.isHeld = true
-			e.checks.Add(entry, now)
-		case isDenied[uint32(index)] && isFinalDenial(now, entry, reply):
-			e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden[uint32(index)])
-		case isDenied[uint32(index)] || entry.denial != nil && reply.Index < entry.checkedIndex:
-			e.settleWithoutVerdict(now, entry)
-			e.checks.Defer(entry)
-		default:
-			entry.checkedIndex = reply.Index
-			entry.denial = nil
-			e.releaseHeldFrames(entry, true)
+	// The terminators' own verdicts come first, since they explain those of their accesses.
+	for _, isOwn := range []bool{true, false} {
+		for index, entry := range entries {
+			if isOwn == (entry.identity == 0) {
+				e.applyVerdict(now, entry, reply, isDenied[uint32(index)], isRouterForbidden[uint32(index)])
+			}
 		}
 	}
 	return reply.GetIndex()
+}
+
+// applyVerdict handles one access of a request. reply is nil if no controller answered.
+func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.RevalidateReply, isDenied, isRouterForbidden bool) {
+	own := &entry.terminator.own
+	mayBeHostsDenial := isRouterForbidden && entry != own && entry.terminator.presence.HostId != 0 && own.checkedIndex < reply.Index
+	switch {
+	case !e.isLive(entry):
+		e.releaseHeldFrames(entry, false)
+	case reply == nil:
+		e.settleWithoutVerdict(now, entry)
+	case mayBeHostsDenial:
+		// If only the host has lost this router, the client may go on through the other.
+		e.checks.Add(own, now.Add(protocol.ReportInterval))
+		e.checks.Add(entry, now.Add(protocol.ReportInterval))
+	case isDenied && entry.mayFollowNewGrant(now):
+		entry.isHeld = true
+		e.checks.Add(entry, now)
+	case isDenied && isFinalDenial(now, entry, reply):
+		e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden)
+	case isDenied || entry.denial != nil && reply.Index < entry.checkedIndex:
+		e.settleWithoutVerdict(now, entry)
+		e.checks.Defer(entry)
+	default:
+		entry.checkedIndex = reply.Index
+		entry.denial = nil
+		e.releaseHeldFrames(entry, true)
+	}
 }
 
 // mayFollowNewGrant reports whether a denial must be put to the leader first. An open from an ingress's

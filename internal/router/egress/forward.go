@@ -64,14 +64,12 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 	if header.Kind == protocol.KindOpen {
 		entry.openedAt = now
 	}
-	mayBeLifted := entry.denial != nil && (header.Kind == protocol.KindOpen || header.Index > entry.denial.Index)
 	switch {
 	case e.pool.IsBlocked(header.Identity):
 		e.denyAccess(now, entry, newBlockedError(header.Identity))
-	case needsCheck || mayBeLifted || entry.isHeld:
+	case needsCheck || entry.denial != nil || entry.isHeld:
+		// No change announces that a denial was lifted, so each refusal is put to a controller.
 		e.holdFrame(now, entry, flags, header, body)
-	case entry.denial != nil:
-		e.denyAccess(now, entry, entry.denial)
 	default:
 		return true
 	}

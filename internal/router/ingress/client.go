@@ -110,7 +110,10 @@ func (t *Ingress) CloseChannel(now clock.Instant, client *Client, request *wirev
 	}
 	var reason *apiv1.Error
 	if request.Error != nil {
-		reason = &apiv1.Error{Code: request.Error.Code, Message: "the client closed the circuit"}
+		reason = newError(apierror.Internal, "the client closed the circuit")
+		if _, isKnown := apiv1.ErrorCode_name[int32(request.Error.Code)]; isKnown {
+			reason.Code = request.Error.Code
+		}
 		t.notifyListener(now, closed, reason, protocol.ResumeTimeout)
 	}
 	t.removeCircuit(now, closed, reason)

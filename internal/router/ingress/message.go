@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -47,12 +48,12 @@ func (t *Ingress) endInquiry(target *listener) {
 func (t *Ingress) notifyListener(now clock.Instant, closed *circuit, reason *apiv1.Error, resumeTimeout time.Duration) {
 	t.startInquiry(now, closed.listener)
 	pending := closed.listener.inquiry
-	resumeWithinMs := uint32(resumeTimeout.Milliseconds())
-	if count := len(pending.groups); count > 0 {
-		last := pending.groups[count-1]
-		isAlike := last.closed.Error.GetCode() == reason.GetCode() && last.closed.ResumeWithinMs == resumeWithinMs
-		if isAlike && last.requestID == 0 && len(last.closed.Sequences) < protocol.MaxAuditSize {
-			last.closed.Sequences = append(last.closed.Sequences, closed.sequence)
+	// Groups are sent one at a time, so few values must be distinct.
+	resumeWithinMs := uint32(resumeTimeout.Round(time.Second).Milliseconds())
+	for _, group := range slices.Backward(pending.groups) {
+		isAlike := group.closed.Error.GetCode() == reason.GetCode() && group.closed.ResumeWithinMs == resumeWithinMs
+		if isAlike && group.requestID == 0 && len(group.closed.Sequences) < protocol.MaxAuditSize {
+			group.closed.Sequences = append(group.closed.Sequences, closed.sequence)
 			return
 		}
 	}
@@ -205,8 +206,8 @@ func (t *Ingress) handleDenied(now clock.Instant, source *listener, denied *wire
 			continue
 		}
 		for _, refused := range client.circuits.Select(func(c *circuit) bool { return c.listener == source && c.index <= denied.Error.Index }) {
-			t.distrustCache(now, refused)
 			t.abortCircuit(now, refused, denied.Error)
+			client.session.recordDenial(source.binding, denied.Error)
 		}
 	}
 }

@@ -17,8 +17,8 @@ import (
 const (
 	// maxWaitingSize bounds the segments of one connection's opens that wait for a controller.
 	maxWaitingSize = 8 << 20
-	// maxResumedBindingCount bounds Client.resumedBindings.
-	maxResumedBindingCount = 1 << 14
+	// maxBindingCount bounds Client.resumedBindings and session.denials.
+	maxBindingCount = 1 << 14
 )
 
 // dialKey names a service by name or else by ID, and a listener that its ticket must list, or 0.
@@ -57,7 +57,7 @@ func (t *Ingress) findUsableTicket(client *Client, cached *service) *service {
 func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
 	binding := ids.Binding(request.Binding)
 	if binding != 0 {
-		if client.resumedBindings == nil || len(client.resumedBindings) >= maxResumedBindingCount {
+		if client.resumedBindings == nil || len(client.resumedBindings) >= maxBindingCount {
 			client.resumedBindings = map[ids.Binding]struct{}{}
 		}
 		client.resumedBindings[binding] = struct{}{}
@@ -123,22 +123,26 @@ func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.F
 	}
 	cached := t.findUsableTicket(client, t.services.Get(header.Service))
 	isListed := cached != nil && (key.binding == 0 || t.findListener(cached, key.binding) != nil)
-	if isListed && (!t.isCacheOff || client.session.takeResolved(now, header.Service)) {
+	isDenied := client.session.denials[header.Binding] != nil
+	if isListed && !isDenied && (!t.isCacheOff || client.session.takeResolved(now, header.Service)) {
 		t.hitCount++
 		t.openCircuit(now, client, cached, flags, header, segment)
 		return
 	}
 	t.missCount++
-	channel := header.Channel
+	channel, binding := header.Channel, header.Binding
 	client.addWaitingOpen(&waitingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)})
 	t.dialController(now, client, key, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		open := client.takeWaitingOpen(channel)
 		granted := t.services.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
-		switch {
+		switch denial := client.session.denials[binding]; {
 		case open == nil:
 		case granted == nil:
 			client.sendClose(channel, readDialError(answer), true)
+		case denial != nil && answer.GetDial().Index < denial.Index && !t.pool.HasCurrent():
+			client.sendClose(channel, denial, true)
 		default:
+			delete(client.session.denials, binding)
 			t.openCircuit(now, client, granted, open.flags, &open.header, open.segment)
 		}
 	})

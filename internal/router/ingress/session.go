@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -36,6 +37,9 @@ type session struct {
 	// services that a dial has allowed, and that the confirmation had no room for.
 	services      *serviceSet
 	extraServices map[ids.Service]struct{}
+	// denials holds what egresses have refused, until a controller that knows as much allows it.
+	// It stops an ingress that is behind from opening circuits through the listener's other egress.
+	denials map[ids.Binding]*apiv1.Error
 	// isRequired says that the identity is staff.
 	isRequired bool
 	// timer enforces the session's expiry on open circuits.
@@ -62,6 +66,13 @@ func (s *session) allowService(service ids.Service) {
 		s.extraServices = map[ids.Service]struct{}{}
 	}
 	s.extraServices[service] = struct{}{}
+}
+
+func (s *session) recordDenial(binding ids.Binding, denial *apiv1.Error) {
+	if s.denials == nil || len(s.denials) >= maxBindingCount {
+		s.denials = map[ids.Binding]*apiv1.Error{}
+	}
+	s.denials[binding] = denial
 }
 
 // takeResolved lets one open use the answer to the Resolve before it, when the cache is off.
