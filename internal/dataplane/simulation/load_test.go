@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// A unit of load is a request, or a frame and each loadUnitSize of its bytes.
+const (
+	loadUnitSize = 1024
+	// Each useful unit pays for loadRatio: a second copy, an acknowledgment, a close and a repair.
+	loadRatio = 4
+	// A process may also spend loadRate a second unasked, and save up loadBurst.
+	loadRate  = 30
+	loadBurst = 300
+)
+
+// loadRecord is a token bucket that useful work fills, and that everything sent drains.
+type loadRecord struct {
+	// debt is what was spent beyond the credit, as of updatedAt.
+	debt      float64
+	updatedAt clock.Instant
+}
+
+// credit records that an application or a peer has asked for size bytes of work.
+func (l *loadRecord) credit(size int) { l.debt -= loadRatio * float64(1+size/loadUnitSize) }
+
+func (p *process) spend(l *loadRecord, size int) {
+	if l.debt > 0 {
+		l.debt = max(0, l.debt-loadRate*float64(p.now.Sub(l.updatedAt))/float64(time.Second))
+	} else if p.now.Sub(l.updatedAt) > dialTimeout {
+		l.debt = 0
+	}
+	l.updatedAt = p.now
+	l.debt += float64(1 + size/loadUnitSize)
+	p.greatestDebt = max(p.greatestDebt, l.debt)
+	if l.debt > loadBurst {
+		p.fail(invariantLoad, "%s has sent %d frames or requests more than its useful work allows", p.name, loadBurst)
+	}
+}
+
+// observeArrival lets a device answer each segment once.
+func (d *device) observeArrival(_ *connection, received *frame) {
+	if received.kind != protocol.FrameMessage {
+		d.load.debt--
+	}
+}
+
+func (d *device) countFrame(sent *frame) { d.spend(&d.load, len(sent.payload)) }
+
+// countMessage charges each request to its sender. One from a device pays for the router's own.
+func (w *world) countMessage(conn *connection, message protocol.Message) {
+	switch message := message.(type) {
+	case *wirev1.DeviceMessage:
+		if message.GetPing() == nil && message.RequestId != 0 {
+			w.counts["device requests"]++
+			conn.owner.spend(&conn.owner.device.load, 0)
+			conn.peer.owner.router.records.load.debt -= 2
+		}
+	case *wirev1.RouterMessage:
+		if message.GetHeartbeat() == nil && message.RequestId != 0 {
+			w.counts["controller requests"]++
+			conn.owner.spend(&conn.owner.router.records.load, 0)
+		}
+	}
+}
