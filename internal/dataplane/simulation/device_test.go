@@ -87,7 +87,7 @@ func (d *device) Connect(attachment *dialmachine.Attachment, timeout time.Durati
 	disconnect := func(now clock.Instant, cause error) { machine.HandleDisconnect(now, attachment, cause) }
 	dialer{
 		from: d.process, to: target.process, timeout: timeout, handleFailure: disconnect,
-		handleReachable: func(now clock.Instant, roundTrip time.Duration) bool {
+		handleReachable: func(now clock.Instant, roundTrip time.Duration) time.Duration {
 			return machine.HandleReachable(now, attachment, roundTrip)
 		},
 		handleConnected: func(now clock.Instant, conn *connection) {

@@ -238,8 +238,8 @@ func (w *world) retransmit() {
 type dialer struct {
 	from, to *process
 	timeout  time.Duration
-	// handleReachable, if set, says whether to start the handshake. After false nothing follows.
-	handleReachable func(now clock.Instant, roundTrip time.Duration) bool
+	// handleReachable, if set, returns the handshake's timeout. After 0 nothing follows.
+	handleReachable func(now clock.Instant, roundTrip time.Duration) time.Duration
 	handleConnected func(now clock.Instant, conn *connection)
 	handleFailure   func(now clock.Instant, cause error)
 }
@@ -256,13 +256,17 @@ func (d dialer) sendSYN(elapsed time.Duration) {
 			d.from.runAfter(d.timeout-elapsed, func(now clock.Instant) { d.handleFailure(now, errTimeout) })
 		case d.to.state == stateExited:
 			d.handleFailure(now, errRefused)
-		case d.handleReachable == nil || d.handleReachable(now, roundTrip):
-			d.startHandshake()
+		case d.handleReachable == nil:
+			d.startHandshake(transport.HandshakeTimeout)
+		default:
+			if timeout := d.handleReachable(now, roundTrip); timeout != 0 {
+				d.startHandshake(timeout)
+			}
 		}
 	})
 }
 
-func (d dialer) startHandshake() {
+func (d dialer) startHandshake(timeout time.Duration) {
 	client, server := newConnection(d.from, d.to), newConnection(d.to, d.from)
 	client.peer = server
 	server.peer = client
@@ -279,7 +283,7 @@ func (d dialer) startHandshake() {
 		d.handleConnected(now, client)
 	}
 	client.transmit(handshake)
-	d.from.runAfter(transport.HandshakeTimeout, func(clock.Instant) {
+	d.from.runAfter(timeout, func(clock.Instant) {
 		if !isConnected {
 			client.Close()
 		}
