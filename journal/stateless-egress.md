@@ -33,3 +33,10 @@ The same audit keeps the egress's entries alive, which is how an idle circuit is
   A denial is now also final if the controller has renewed its lease since the claim was first seen.
 - **A repeated open could outlive its refusal.** The ingress answers "nothing was sent", the client tries another host, and a repetition that was already in flight then hits a refreshed cache.
   Tombstones for refused channels would let a flood of opens fill memory. A repetition now carries a bit and never creates a circuit.
+
+## Idle streams that the audit lost
+
+The first run of `region-fire.yaml --scale 0.03` lost 38 to 87 idle streams of 60,000, 30 to 90 s after two transit routers died. All had both routes dead. The listener did get a
+new path, but its retries chose a route by rank and attempt number, and with four remembered paths that arithmetic could skip the one live path for 30 s. Retries now take the best path
+that is not yet tried, follow a new path or a router's notice at once, and travel as data, since a busy line may starve the background class. The same seed then lost none.
+My first regression test passed on the old code too: with three paths the old order found the live one in time.

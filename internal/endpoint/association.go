@@ -102,6 +102,7 @@ func (a *association) learnPath(now clock.Instant, path protocol.Path) stream.Ro
 	if a.paths[route] != path {
 		a.paths[route] = path
 		a.routes.Forget(route)
+		a.audit.isTried[route] = false
 	}
 	if slices.Contains(a.listener.routers, path.Source()) {
 		a.routes.Announce(now, route)
@@ -186,6 +187,7 @@ func (l *Listener) HandlePathReply(now clock.Instant, reply *wirev1.PathReply) {
 			found.routes.RecordFailure(now, other)
 		}
 	}
+	found.repeatAudit(now)
 	found.updateBusyStreams(now)
 }
 
@@ -207,5 +209,6 @@ func (l *Listener) handleUnreachable(now clock.Instant, header *protocol.Header,
 	if found.routes.HasFailed(now, found.routes.Rank()[0]) {
 		found.requestPath(now)
 	}
+	found.repeatAudit(now)
 	found.updateBusyStreams(now)
 }

@@ -26,12 +26,15 @@ type auditState struct {
 	route stream.Route
 	// retryCount counts the audits since the last one that was answered.
 	retryCount int
+	// isTried marks the routes that have carried one of those audits.
+	isTried [stream.MaxRouteCount]bool
 }
 
 func (a *association) scheduleAudit(now clock.Instant) {
 	jitter := time.Duration(a.listener.endpoint.config.Random.Int64N(int64(auditRetryInterval)))
 	a.audit.dueAt = now.Add(protocol.AuditInterval - jitter)
 	a.audit.retryCount = 0
+	clear(a.audit.isTried[:])
 	a.scheduleTimer()
 }
 
@@ -66,10 +69,12 @@ func (a *association) sendAudit(now clock.Instant) {
 		a.scheduleAudit(now)
 		return
 	}
-	if a.audit.retryCount > 1 {
-		a.requestPath(now)
+	a.selectAuditRoute(now)
+	// A busy line may starve the background class, so a repetition travels as data.
+	var flags protocol.Flags
+	if a.audit.retryCount == 0 {
+		flags = protocol.FlagBackground
 	}
-	a.audit.route = a.routes.Select(a.audit.route, a.audit.retryCount/2)
 	a.audit.dueAt = now.Add(auditRetryInterval)
 	a.audit.retryCount++
 	for chunk := range slices.Chunk(open, protocol.MaxAuditSize) {
@@ -82,7 +87,31 @@ func (a *association) sendAudit(now clock.Instant) {
 		a.listener.lastRequestID++
 		a.audit.unanswered = append(a.audit.unanswered, a.listener.lastRequestID)
 		message := &wirev1.CircuitMessage{RequestId: a.listener.lastRequestID, Body: &wirev1.CircuitMessage_Audit{Audit: audit}}
-		a.send(now, a.audit.route, protocol.FlagBackground, protocol.Header{Kind: protocol.KindMessage}, encodeMessage(message))
+		a.send(now, a.audit.route, flags, protocol.Header{Kind: protocol.KindMessage}, encodeMessage(message))
+	}
+}
+
+// selectAuditRoute takes the best route that has not left an audit unanswered. If none is left, it asks for a path and starts over.
+func (a *association) selectAuditRoute(now clock.Instant) {
+	previous := a.audit.route
+	for attempt := range stream.MaxRouteCount {
+		a.audit.route = a.routes.Select(previous, attempt)
+		if !a.audit.isTried[a.audit.route] {
+			a.audit.isTried[a.audit.route] = true
+			return
+		}
+	}
+	a.requestPath(now)
+	clear(a.audit.isTried[:])
+	a.audit.route = a.routes.Select(previous, 0)
+	a.audit.isTried[a.audit.route] = true
+}
+
+// repeatAudit sends an unanswered audit again without waiting, after news of the routes.
+func (a *association) repeatAudit(now clock.Instant) {
+	if len(a.audit.unanswered) > 0 {
+		a.audit.dueAt = min(a.audit.dueAt, now.Add(minPathRequestDelay<<min(a.audit.retryCount, 8)))
+		a.scheduleTimer()
 	}
 }
 

@@ -370,3 +370,21 @@ func TestIdleStreamForgetsOldQueue(t *testing.T) {
 		t.Errorf("elapsed=%s", elapsed)
 	}
 }
+
+func TestIdleStreamSurvivesLossOfBothRoutes(t *testing.T) {
+	for seed := range uint64(20) {
+		n := newNetwork(t, seed, Config{})
+		_, host := n.connect(DialOptions{})
+		n.run(time.Duration(seed) * time.Second)
+		// The listener also remembers a path that was replaced, and is dead too.
+		shared := host.side.(*hostEnd).association
+		shared.learnPath(n.now, must(protocol.NewPath(21, uint32(19), testIngress)))
+		n.setRouteDown(protocol.RouteFirst, true)
+		n.setRouteDown(protocol.RouteSecond, true)
+		// One more lost audit must not end the stream.
+		isAtRisk := func() bool { return host.HasEnded() || shared.expiresAt.Sub(n.now) <= 2*auditRetryInterval }
+		if elapsed := n.runUntil(2*protocol.AuditTimeout, isAtRisk); isAtRisk() {
+			t.Errorf("seed=%d: no audit was answered %s after the failure, error=%v", seed, elapsed, host.Err())
+		}
+	}
+}
