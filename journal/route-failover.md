@@ -32,6 +32,9 @@ so a stream whose round trip had grown never learned it. With the round trip rai
 | 100 messages | 610 | At most 220. An acknowledgment on the current route is a sample |
 | One connect | 12 | 4. The first timeout of a doubled open only checks the ingress, and an unmeasured host waits three timeouts |
 
+**Two faults in a row.** With a transit router dead for 40 s and then an egress, a host's first message took 340 ms (p99, `host-speaks-first.yaml`): an idle stream was still on the first dead route, and tried the second.
+An audit's answer now retires the routes that it does not list, and an idle stream leaves one before it sends. The p99 is now 186 ms.
+
 ## Marks
 
 Goodput through one FIFO that marks after 25 ms, for 60 s:
@@ -44,6 +47,19 @@ Goodput through one FIFO that marks after 25 ms, for 60 s:
 
 **Wrong guess:** that a window below one segment, paced over the round trip, is the natural way to send less. It multiplies a round trip that was measured in the queue that it is about to drain.
 With 1,000 streams on 100 Mbit/s the line fell to 29% for 1.5 s, and with 64 on 2 Mbit/s to 1%. A pause that only replaces time in the queue cannot lengthen the cycle: the worst intervals became 89% and 78%.
+
+## Ten thousand busy streams
+
+Congestion control for each stream cannot send less than one segment at the start: 10,000 initial windows are 160 MiB, and a router queues 8 MiB for an identity. The drops then waited for probe credit.
+One limit of 7 MiB in flight to a peer, with a FIFO of waiting streams, keeps the excess at the sender, where it needs no timer. Through `proxy`, one router and `host`, 6 s, at a load average of 30 to 37:
+
+| | Mbit/s down; up | Streams that finished 64 KiB |
+|---|---|---|
+| Before (one run) | 129; 237 | 1,464; 2,432 |
+| The limit, buffers of at least 8 KiB while memory allows, and twice the cache of keys | 894 to 931; 874 to 941 | All |
+
+**Wrong guess:** to stop counting a stream's data after two unanswered pings, so that a dead one blocks nobody. A busy peer's pause of a second then admitted everything, and one run of three fell to 5 Mbit/s. It now takes 3 s of silence.
+The limit caps one identity at one host to about 770 Mbit/s at a round trip of 76 ms. A higher one needs a larger queue in the routers.
 
 ## Memory
 

@@ -121,6 +121,7 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 	for _, route := range reply.Routes[:min(len(reply.Routes), 2)] {
 		a.learnRoute(now, route)
 	}
+	a.routes.RetireUnseen(now.Add(-auditRetryInterval))
 	if index := slices.Index(a.audit.unanswered, requestID); index >= 0 {
 		if a.audit.unanswered = slices.Delete(a.audit.unanswered, index, index+1); len(a.audit.unanswered) == 0 {
 			a.scheduleAudit(now)

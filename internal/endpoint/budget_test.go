@@ -91,3 +91,33 @@ func TestDrainKeepsStreams(t *testing.T) {
 		t.Error("the listener did not report its last stream's end")
 	}
 }
+
+func TestStreamsToOnePeerTakeTurns(t *testing.T) {
+	const streamCount, size = 1000, 40 << 10
+	n := newNetwork(t, 1, Config{})
+	var readers []*application
+	for range streamCount {
+		client, _ := n.connectQuickly()
+		readers = append(readers, (&application{readLimit: size, isReading: true}).start(n, client.Stream))
+	}
+	interactive, interactiveHost := n.connectQuickly()
+	frames := n.capture()
+	for _, host := range n.accepted[:streamCount] {
+		(&application{writeLimit: size}).start(n, host)
+	}
+	n.run(time.Millisecond)
+	if sent := countData(*frames, toClient); sent > 8<<20 {
+		t.Errorf("%d bytes are in flight", sent)
+	}
+	n.intercept = nil
+	must(interactiveHost.Write(n.now, []byte("prompt")))
+	if elapsed := n.runUntil(time.Second, interactive.IsReadable); elapsed > testRoundTrip/2 {
+		t.Errorf("a small message took %s", elapsed)
+	}
+	n.run(time.Second)
+	for index, reader := range readers {
+		if !reader.isEOF {
+			t.Fatalf("stream %d has read %d of %d bytes", index, reader.readOffset, size)
+		}
+	}
+}

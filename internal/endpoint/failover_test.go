@@ -388,3 +388,18 @@ func TestIdleStreamSurvivesLossOfBothRoutes(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleStreamLeavesReplacedRoute(t *testing.T) {
+	for _, next := range []protocol.Route{protocol.RouteSecond, protocol.RouteLearned} {
+		n := newNetwork(t, 1, Config{})
+		client, host := n.connect(DialOptions{})
+		n.setRouteDown(protocol.RouteFirst, true)
+		n.table[0] = protocol.RouteLearned
+		n.run(2 * protocol.AuditInterval)
+		n.setRouteDown(next, true)
+		must(host.Write(n.now, []byte("push")))
+		if elapsed := n.runUntil(time.Minute, client.IsReadable); elapsed > 170*time.Millisecond {
+			t.Errorf("after the loss of route %d: elapsed=%s", next, elapsed)
+		}
+	}
+}

@@ -159,7 +159,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	l.isClosed = true
 	l.isDraining = true
 	for _, host := range listStreams(l.streams, func(*hostEnd) bool { return true }) {
-		host.fail(now, cause)
+		host.Fail(now, cause)
 		l.removeStream(host)
 	}
 	for _, each := range l.associations {

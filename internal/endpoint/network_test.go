@@ -65,7 +65,9 @@ type network struct {
 	host     *Endpoint
 	listener *Listener
 	// routes holds the ingress's two routes, and the one that a PathRequest gets.
-	routes       [3]testRoute
+	routes [3]testRoute
+	// table holds the routes that an AuditReply lists.
+	table        []protocol.Route
 	circuits     map[uint64]*dial
 	lastSequence uint64
 
@@ -81,6 +83,7 @@ type network struct {
 func newNetwork(tb testing.TB, seed uint64, hostConfig Config) *network {
 	n := &network{TB: tb, random: rand.New(rand.NewPCG(seed, 0)), circuits: map[uint64]*dial{}}
 	n.testCluster = testCluster{now: clock.Instant(time.Hour), key: testKeys[0]}
+	n.table = []protocol.Route{protocol.RouteFirst, protocol.RouteSecond}
 	for index := range n.routes {
 		n.routes[index] = testRoute{path: must(protocol.NewPath(testIngress, uint32(10+index), uint32(20+index%2))), oneWay: testRoundTrip / 2}
 	}
@@ -194,6 +197,9 @@ func (n *network) handleMessage(frame testFrame) {
 	}
 	if audit := message.GetAudit(); audit != nil {
 		reply := &wirev1.AuditReply{}
+		for _, route := range n.table {
+			reply.Routes = append(reply.Routes, &wirev1.Route{Routers: n.routes[route].path.IDs()})
+		}
 		for _, circuit := range audit.Circuits {
 			if n.circuits[circuit.Sequence] == nil {
 				reply.UnknownSequences = append(reply.UnknownSequences, circuit.Sequence)

@@ -56,6 +56,7 @@ type Observer interface{ HandleChange() }
 // side is the client's or the host's part of a Stream.
 type side interface {
 	stream.Output
+	flush(now clock.Instant)
 	// getNames returns the names of this end and of the other.
 	getNames() (local, remote string)
 	// getSilenceLimit returns for how long the peer may leave probes unanswered.
@@ -126,8 +127,16 @@ func (s *Stream) receive(now clock.Instant, route stream.Route, flags protocol.F
 	}
 }
 
-// update sends what is due after any change, and sets the timer.
+// update sends what is due after any change, also on the streams that waited for this one.
 func (s *Stream) update(now clock.Instant) {
+	s.flush(now)
+	for waiter := s.machine.TakeWaiter(); waiter != nil; waiter = s.machine.TakeWaiter() {
+		waiter.(side).flush(now)
+	}
+}
+
+// flush sends what is due, and sets the timer.
+func (s *Stream) flush(now clock.Instant) {
 	if s.failure == nil && s.machine.IsAccepted() && s.machine.IsComplete() {
 		s.machine.Finish(now)
 		s.end(now, nil)

@@ -70,7 +70,7 @@ type cachedCipher struct {
 
 // cipherCache holds the expanded keys of the process's busy streams. One takes
 // 1.3 KB, twice as much as the rest of an idle stream, and 1 µs to rebuild.
-var cipherCache [1 << 13]atomic.Pointer[cachedCipher]
+var cipherCache [1 << 14]atomic.Pointer[cachedCipher]
 
 func (k *StreamKey) getCacheEntry(epoch uint64) *atomic.Pointer[cachedCipher] {
 	return &cipherCache[(uint64(k.cacheIndex)+epoch)%uint64(len(cipherCache))]
@@ -142,13 +142,13 @@ type SessionKeys struct {
 }
 
 func (s *SessionKeys) newStreamKey(source *secret, number uint32) StreamKey {
-	return StreamKey{secret: source.derive(labelStream, uint64(number)), cacheIndex: uint32(s.ID) + 2*number}
+	return StreamKey{secret: source.derive(labelStream, uint64(number)), cacheIndex: uint32(s.ID) + number}
 }
 
 // DeriveEarlyKey returns the key of a stream's FormHello segments.
 func (s *SessionKeys) DeriveEarlyKey(number uint32) StreamKey {
 	key := s.newStreamKey(&s.early, number)
-	key.cacheIndex++
+	key.cacheIndex = ^key.cacheIndex
 	return key
 }
 

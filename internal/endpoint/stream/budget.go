@@ -9,6 +9,8 @@ import (
 const (
 	// minBufferSize is what a buffer may hold however full the budget is, so that every stream makes progress.
 	minBufferSize = 1 << 10
+	// segmentBufferCount is the number of buffers that the free memory must suffice for, for each to exceed minBufferSize.
+	segmentBufferCount = 16 << 10
 	// maxBufferSize bounds each direction's buffer at each end.
 	maxBufferSize = 4 << 20
 
@@ -35,11 +37,14 @@ func (b *Budget) Used() int64 { return b.used }
 //
 // No memory is reserved for an open window. A buffer may grow to a quarter of
 // what the budget has free beyond the account's own use, and data past that is
-// dropped and sent again. One account therefore never holds half of the budget,
+// dropped and sent again. One account therefore holds about half of the budget at most,
 // and busy accounts, and the streams of each, converge on equal shares.
 type Account struct {
 	Budget *Budget
 	used   int64
+	// flightSize is the bytes that the streams have in flight. waiters is a FIFO of those that maxAccountFlight stops.
+	flightSize int
+	waiters    []*Machine
 	// probeCredit is in first transmissions, as of refilledAt.
 	probeCredit int64
 	refilledAt  clock.Instant
@@ -52,8 +57,10 @@ func (a *Account) charge(size int) {
 
 // computeBufferLimit returns the size up to which one buffer may grow now.
 func (a *Account) computeBufferLimit() int {
-	share := (a.Budget.Limit - a.Budget.used - a.used) / 4
-	return int(min(max(share, minBufferSize), maxBufferSize))
+	free := a.Budget.Limit - a.Budget.used
+	// A latecomer among thousands of busy streams should still fill a segment.
+	floor := min(max(free/segmentBufferCount, minBufferSize), minSegmentSize)
+	return int(min(max((free-a.used)/4, floor), maxBufferSize))
 }
 
 func (a *Account) recordTransmission() {

@@ -34,7 +34,7 @@ const (
 )
 
 // Machine is one end of a stream. After any call the caller must call Flush,
-// and then Advance at Deadline.
+// then TakeWaiter, and Advance at Deadline.
 type Machine struct {
 	output  Output
 	account *Account
@@ -44,6 +44,7 @@ type Machine struct {
 	sender   sender
 	receiver receiver
 	recovery recovery
+	flight   flightState
 	latency  liveness.Estimator
 	// estimate is the round trip that the circuit came with. latency holds it until isMeasured.
 	estimate time.Duration
@@ -273,6 +274,8 @@ func (m *Machine) Flush(now clock.Instant) {
 	if m.link == linkAttached && !m.isStopped {
 		m.sendPending(now)
 	}
+	m.flight.hasTurn = false
+	m.chargeFlight(now)
 	m.updateTimeout(now)
 }
 
@@ -283,7 +286,7 @@ func (m *Machine) sendPending(now clock.Instant) {
 	if sender.flightSize() > 0 || sender.canSend() || now >= m.receiver.ackAt {
 		m.leaveFailedRoute(now)
 	}
-	for m.canSend() && now >= sender.congestion.sendAt {
+	for m.canSend() && now >= sender.congestion.sendAt && m.acquireTurn(now) {
 		var outgoing Segment
 		if sender.next == sender.highest {
 			m.account.recordTransmission()
@@ -305,7 +308,7 @@ func (m *Machine) Deadline() clock.Instant {
 	if m.link != linkAttached || m.isStopped {
 		return deadline
 	}
-	if m.canSend() {
+	if m.canSend() && !m.flight.isWaiting {
 		deadline = min(deadline, m.sender.congestion.sendAt)
 	}
 	return min(deadline, m.receiver.ackAt)

@@ -301,13 +301,17 @@ func (m *Machine) handlePong(now clock.Instant, route Route) {
 	}
 }
 
-// leaveFailedRoute moves the stream if its route is known to have failed and another is not.
+// leaveFailedRoute moves the stream to a better route if its own has failed, or is retired and idle.
 func (m *Machine) leaveFailedRoute(now clock.Instant) (hasMoved bool) {
-	if m.link != linkAttached || !m.routes.HasFailed(now, m.route) {
+	if m.link != linkAttached {
+		return false
+	}
+	hasFailed := m.routes.HasFailed(now, m.route)
+	if !hasFailed && (!m.routes[m.route].isRetired || m.recovery.silentSince != 0) {
 		return false
 	}
 	alternate := m.routes.Select(m.route, 0)
-	if m.routes.HasFailed(now, alternate) {
+	if m.routes.HasFailed(now, alternate) || (!hasFailed && m.routes[alternate].isRetired) {
 		return false
 	}
 	m.move(alternate, m.generation+1)

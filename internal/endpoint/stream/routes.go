@@ -23,6 +23,8 @@ type Routes [MaxRouteCount]routeHealth
 
 type routeHealth struct {
 	isUsable bool
+	// isRetired says that the ingress has replaced the route, which has delivered nothing since.
+	isRetired bool
 	// seenAt is when the route last delivered a segment, or was announced.
 	seenAt clock.Instant
 	// provenAt is when the newest segment was sent that is known to have crossed the route.
@@ -34,7 +36,15 @@ type routeHealth struct {
 // Announce records that route exists. It does not undo a failure.
 func (r *Routes) Announce(now clock.Instant, route Route) {
 	r[route].isUsable = true
+	r[route].isRetired = false
 	r[route].seenAt = now
+}
+
+// RetireUnseen makes idle streams leave the routes that were last seen before since.
+func (r *Routes) RetireUnseen(since clock.Instant) {
+	for index := range r {
+		r[index].isRetired = r[index].seenAt < since
+	}
 }
 
 // Forget clears route, so that its index can name another path.
