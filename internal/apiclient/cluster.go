@@ -44,6 +44,10 @@ func (c *Client) GetStatus(ctx context.Context) (*apiv1.ClusterStatus, error) {
 			member.Suspension = own.Suspension
 			member.Version = own.Version
 		}
+		// A controller that hears no router may be the one that is cut off.
+		if view.Outage == "" && own.GetReady() {
+			best.Outage = ""
+		}
 		best.PendingBlocks = mergeNames(best.PendingBlocks, view.PendingBlocks)
 		for _, warning := range view.ProviderWarnings {
 			if !slices.Contains(best.ProviderWarnings, warning) {

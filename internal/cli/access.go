@@ -2,44 +2,63 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 func (a *application) newExplainCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "explain IDENTITY SERVICE", Short: "Show why a dial is allowed or what it lacks", Args: cobra.ExactArgs(2),
+		Use: "explain IDENTITY [SERVICE]", Short: "Show whether a device can connect now, and if not, why", Args: cobra.RangeArgs(1, 2),
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
-			identity, service := arguments[0], arguments[1]
+			if slices.Contains(arguments, "") {
+				return newUsageError("IDENTITY or SERVICE is empty")
+			}
+			identity, service := arguments[0], strings.Join(arguments[1:], "")
 			response, err := api.Explain(ctx, identity, service)
 			if err != nil {
 				return err
 			}
-			return a.writeResult(output.Object{response}, func(text *output.Text) {
-				switch {
-				case response.Connectable:
-					text.WriteLine("Allowed: %s can connect to %s.", identity, service)
-				case response.Allowed:
-					text.WriteLine("Allowed by policy, but %s cannot connect to %s now.", identity, service)
-				default:
-					text.WriteLine("Denied: %s may not dial %s.", identity, service)
-				}
-				text.WriteHeader("CHECK RESULT DETAIL")
-				for _, step := range response.Steps {
-					result := "FAIL"
-					if step.Passed {
-						result = "ok"
-					}
-					text.WriteRow(step.Name, result, step.Detail)
-				}
-				text.WriteLine("(controller %s, index %d)", response.Controller, response.Index)
-			})
+			return a.writeResult(output.Object{response}, func(text *output.Text) { writeExplanation(text, response, identity, service) })
 		}),
 	}
+}
+
+func writeExplanation(text *output.Text, response *apiv1.ExplainResponse, identity, service string) {
+	cause := strings.ReplaceAll(response.Cause, "_", " ")
+	switch {
+	case service == "" && response.Connectable:
+		text.WriteLine("%s is online. Name a service to check its policy, host and path.", identity)
+	case service == "":
+		text.WriteLine("%s cannot connect now. Cause: %s.", identity, cause)
+	case response.Connectable:
+		text.WriteLine("Allowed: %s can connect to %s.", identity, service)
+	case response.Allowed:
+		text.WriteLine("Allowed by policy, but %s cannot connect to %s now. Cause: %s.", identity, service, cause)
+	default:
+		text.WriteLine("Denied: %s may not dial %s. Cause: %s.", identity, service, cause)
+	}
+	text.WriteHeader("CHECK RESULT DETAIL")
+	var nextSteps []string
+	for _, step := range response.Steps {
+		result := "FAIL"
+		if step.Passed {
+			result = "ok"
+		}
+		text.WriteRow(step.Name, result, step.Detail)
+		if step.NextStep != "" && !slices.Contains(nextSteps, step.NextStep) {
+			nextSteps = append(nextSteps, step.NextStep)
+		}
+	}
+	for _, nextStep := range nextSteps {
+		text.WriteLine("Next: %s", nextStep)
+	}
+	text.WriteLine("(controller %s, index %d)", response.Controller, response.Index)
 }
 
 func (a *application) newBlockCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,16 +15,16 @@ import (
 
 // listing is the output of a read.
 type listing struct {
-	Index     uint64          `json:"index"`
-	Items     []output.Object `json:"items"`
-	Truncated bool            `json:"truncated,omitempty"`
+	Index     uint64           `json:"index"`
+	Items     []json.Marshaler `json:"items"`
+	Truncated bool             `json:"truncated,omitempty"`
 
 	// formatRow returns the table cells of Items[index].
 	formatRow func(index int) []any
 }
 
 func newListing[Item proto.Message](index uint64, items []Item, formatRow func(Item) []any) listing {
-	result := listing{Index: index, Items: make([]output.Object, len(items))}
+	result := listing{Index: index, Items: make([]json.Marshaler, len(items))}
 	for index, item := range items {
 		result.Items[index] = output.Object{item}
 	}
@@ -56,7 +57,7 @@ func addLinearizableFlag(command *cobra.Command, linearizable *bool) {
 }
 
 func (a *application) newGetCommand() *cobra.Command {
-	var request apiv1.ListRuntimeRequest
+	request := listRequest{ListRuntimeRequest: &apiv1.ListRuntimeRequest{}}
 	command := &cobra.Command{
 		Use: "get KIND [NAME]", Short: "List objects or runtime state", Args: cobra.RangeArgs(1, 2),
 		Long:              "List objects or runtime state. KIND, singular or plural, is one of:\n  " + strings.Join(listKindNames(), ", "),
@@ -71,7 +72,10 @@ func (a *application) newGetCommand() *cobra.Command {
 					return newUsageError("NAME is empty")
 				}
 			}
-			result, err := kind.list(ctx, api, &request)
+			if request.router != "" && kind.plural != "devices" {
+				return newUsageError("--router applies only to devices, not to %s", kind.plural)
+			}
+			result, err := kind.list(ctx, api, request)
 			if err != nil {
 				return err
 			}
@@ -80,5 +84,6 @@ func (a *application) newGetCommand() *cobra.Command {
 	}
 	addLinearizableFlag(command, &request.Linearizable)
 	command.Flags().Uint32Var(&request.Limit, "limit", 0, "list at most `N` items (default all)")
+	command.Flags().StringVar(&request.router, "router", "", "list only the devices that are, or last were, at the router with this `NAME`")
 	return command
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"strconv"
 	"strings"
 	"time"
@@ -15,7 +16,14 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-type listFunc func(context.Context, *apiclient.Client, *apiv1.ListRuntimeRequest) (listing, error)
+// listRequest holds the arguments of get.
+type listRequest struct {
+	*apiv1.ListRuntimeRequest
+	// router applies to devices only.
+	router string
+}
+
+type listFunc func(context.Context, *apiclient.Client, listRequest) (listing, error)
 
 // kind is a KIND argument of get and delete.
 type kind struct {
@@ -39,7 +47,8 @@ var kinds = []kind{
 		func(policy *apiv1.Policy) []any {
 			return []any{policy.Name, output.FormatEnum(policy.Action), formatSelector(policy.Identities), formatSelector(cmp.Or(policy.Services, policy.Routers))}
 		}),
-	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS", listRouters},
+	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS VERSION", listRouters},
+	{"device", "devices", apiv1.Kind_KIND_UNSPECIFIED, "NAME ONLINE ROUTERS SOURCE_ADDRESS VERSION LAST_SEEN", listDevices},
 	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED", listTerminators},
 	{"link", "links", apiv1.Kind_KIND_UNSPECIFIED, "NAME UP ROUND_TRIP", listLinks},
 	{"circuit", "circuits", apiv1.Kind_KIND_UNSPECIFIED, "ID SERVICE IDENTITY OWNER EPOCH PATH", listCircuits},
@@ -90,7 +99,7 @@ func completeKind(_ *cobra.Command, arguments []string, _ string) ([]string, cob
 }
 
 func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kind, header string, getItem func(*apiv1.Object) Item, formatRow func(Item) []any) kind {
-	return kind{singular, plural, stored, header, func(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
+	return kind{singular, plural, stored, header, func(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
 		response, err := api.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{stored}, Name: request.Name, Linearizable: request.Linearizable, Limit: request.Limit})
 		items := make([]Item, len(response.GetObjects()))
 		for index, object := range response.GetObjects() {
@@ -100,11 +109,11 @@ func newStoredKind[Item proto.Message](singular, plural string, stored apiv1.Kin
 	}}
 }
 
-func listRouters(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
-	response, err := api.ListRouters(ctx, request)
+func listRouters(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
+	response, err := api.ListRouters(ctx, request.ListRuntimeRequest)
 	result := newListing(response.GetIndex(), response.GetRouters(), func(status *apiv1.RouterStatus) []any {
 		router := status.Router
-		return []any{router.GetName(), router.GetRegion(), router.GetTransit(), status.Online, router.GetDraining(), status.Address, status.DeviceCount, status.CircuitCount}
+		return []any{router.GetName(), router.GetRegion(), router.GetTransit(), status.Online, router.GetDraining(), status.Address, status.DeviceCount, status.CircuitCount, status.Version}
 	})
 	// Configuration and presence form one flat item, so that every kind has a top-level name.
 	for index, status := range response.GetRouters() {
@@ -115,22 +124,52 @@ func listRouters(ctx context.Context, api *apiclient.Client, request *apiv1.List
 	return result.withTruncated(response.GetTruncated()), err
 }
 
-func listTerminators(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
-	response, err := api.ListTerminators(ctx, request)
+// deviceItem is an item of `get devices`.
+type deviceItem struct {
+	Name          string   `json:"name"`
+	Online        bool     `json:"online"`
+	Routers       []string `json:"routers"`
+	SourceAddress string   `json:"source_address"`
+	Version       string   `json:"version"`
+	// LastSeen is in RFC 3339 form, or empty if the device was never seen.
+	LastSeen string `json:"last_seen"`
+}
+
+// MarshalJSON writes no routers as an empty list.
+func (d deviceItem) MarshalJSON() ([]byte, error) {
+	type plainItem deviceItem
+	d.Routers = append([]string{}, d.Routers...)
+	return json.Marshal(plainItem(d))
+}
+
+func listDevices(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
+	response, err := api.ListDevices(ctx, &apiv1.ListDevicesRequest{Name: request.Name, Router: request.router, Linearizable: request.Linearizable, Limit: request.Limit})
+	devices := response.GetDevices()
+	result := newListing(response.GetIndex(), devices, func(device *apiv1.DeviceStatus) []any {
+		return []any{device.Name, device.Online, device.Routers, device.SourceAddress, device.Version, cmp.Or(formatTime(device.LastSeenMs), "never")}
+	})
+	for index, device := range devices {
+		result.Items[index] = deviceItem{device.Name, device.Online, device.Routers, device.SourceAddress, device.Version, formatTime(device.LastSeenMs)}
+	}
+	return result.withTruncated(response.GetTruncated()), err
+}
+
+func listTerminators(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
+	response, err := api.ListTerminators(ctx, request.ListRuntimeRequest)
 	return newListing(response.GetIndex(), response.GetTerminators(), func(status *apiv1.TerminatorStatus) []any {
 		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target, "forward"), status.Online, status.Provisional, status.Disabled}
 	}).withTruncated(response.GetTruncated()), err
 }
 
-func listLinks(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
-	response, err := api.ListLinks(ctx, request)
+func listLinks(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
+	response, err := api.ListLinks(ctx, request.ListRuntimeRequest)
 	return newListing(response.GetIndex(), response.GetLinks(), func(link *apiv1.LinkStatus) []any {
 		return []any{link.Name, link.Up, time.Duration(link.RoundTripUs) * time.Microsecond}
 	}).withTruncated(response.GetTruncated()), err
 }
 
-func listCircuits(ctx context.Context, api *apiclient.Client, request *apiv1.ListRuntimeRequest) (listing, error) {
-	response, err := api.ListCircuits(ctx, request)
+func listCircuits(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
+	response, err := api.ListCircuits(ctx, request.ListRuntimeRequest)
 	return newListing(response.GetIndex(), response.GetCircuits(), func(circuit *apiv1.CircuitStatus) []any {
 		return []any{circuit.Id, circuit.Service, circuit.Identity, circuit.Owner, circuit.Epoch, formatPath(circuit.Path)}
 	}).withTruncated(response.GetTruncated()), err

@@ -37,9 +37,13 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 	}
 	text.WriteLine("Failure tolerance:  %d", status.FailureTolerance)
 	text.WriteLine("Logins:             %s", describeCountdown(status.Lease.GetLoginsStopInMs(), status.Quorum))
-	text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), status.Quorum))
+	if status.Outage != "" {
+		text.WriteLine("New circuits:       FAILING (%s)", status.Outage)
+	} else {
+		text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), status.Quorum))
+	}
 	text.WriteLine("")
-	text.WriteHeader("NAME REGION ADDRESS ROLE STATE INDEX LOGINS_STOP_IN ROUTERS CIRCUITS")
+	text.WriteHeader("NAME REGION ADDRESS ROLE STATE INDEX LOGINS_STOP_IN ROUTERS CIRCUITS VERSION")
 	for _, member := range status.Members {
 		role := "non-voter"
 		if member.Leader {
@@ -52,7 +56,7 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 			if member.Reachable {
 				state = "reachable from " + status.Controller
 			}
-			text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index, "", "", "")
+			text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index, "", "", "", "")
 			continue
 		}
 		state := "NOT READY"
@@ -62,7 +66,7 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 			state = "ready"
 		}
 		text.WriteRow(member.Name, member.Region, member.Address, role, state, member.Index,
-			roundToSeconds(member.Lease.LoginsStopInMs), member.RouterCount, member.CircuitCount)
+			roundToSeconds(member.Lease.LoginsStopInMs), member.RouterCount, member.CircuitCount, member.Version)
 	}
 	if len(status.PendingBlocks) > 0 {
 		text.WriteLine("Uncommitted blocks: %s", strings.Join(status.PendingBlocks, ", "))

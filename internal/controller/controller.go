@@ -6,12 +6,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +19,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
-	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
@@ -58,9 +55,9 @@ type Controller struct {
 	store   *store.Store
 	node    *consensus.Node
 	// gateway is nil until node has started.
-	gateway atomic.Pointer[gateway.Gateway]
-	audit   *audit.Log
-	api     *api.Server
+	gateway  atomic.Pointer[gateway.Gateway]
+	recorder *recorder
+	api      *api.Server
 
 	credentials atomic.Pointer[pki.Credentials]
 	serverTLS   atomic.Pointer[tls.Config]
@@ -99,7 +96,7 @@ func Start(options Options) (*Controller, error) {
 	c.credentials.Store(options.Credentials)
 	c.saver = pki.NewSaver(options.Config.CredentialsFile, options.Credentials, options.Logger)
 	c.closers = append(c.closers, c.saver.Close)
-	for _, step := range []func() error{c.startConsensus, c.startAudit, c.startServices, c.startListener, c.startLocalSocket} {
+	for _, step := range []func() error{c.startConsensus, c.startRecorder, c.startAuditFile, c.startServices, c.startListener, c.startLocalSocket} {
 		if err := step(); err != nil {
 			c.Close()
 			return nil, err
@@ -128,34 +125,6 @@ func (c *Controller) startConsensus() (err error) {
 	return err
 }
 
-func (c *Controller) startAudit() error {
-	c.audit = audit.New(c.options.Credentials.Name, c.node.Lease().Status)
-	if c.options.Config.AuditFile == "" {
-		return nil
-	}
-	file, err := os.OpenFile(c.options.Config.AuditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return fmt.Errorf("open audit_file: %w", err)
-	}
-	subscription, err := c.audit.Subscribe()
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	flushed := make(chan struct{})
-	go func() {
-		defer close(flushed)
-		defer file.Close()
-		subscription.WriteLines(c.lifetime, file, c.options.Logger)
-	}()
-	c.closers = append(c.closers, func() {
-		select {
-		case <-flushed:
-		case <-time.After(handoverTimeout):
-		}
-	})
-	return nil
-}
-
 func (c *Controller) startServices() error {
 	blocks, err := block.Load(block.Options{
 		Credentials: c.options.Credentials, FS: c.options.FS, DataDirectory: c.options.Config.DataDirectory, Store: c.store,
@@ -169,15 +138,18 @@ func (c *Controller) startServices() error {
 	}
 	routers := gateway.New(gateway.Options{
 		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node, Blocks: blockRelay{blocks},
-		Audit: c.recordGatewayEvent, Logger: c.options.Logger,
+		Observer: c.recorder, Audit: c.recorder.recordEvent, Logger: c.options.Logger,
 	})
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
-	c.api = &api.Server{ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers, Audit: c.audit, History: &console.History{}}
+	c.api = &api.Server{
+		ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers,
+		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{},
+	}
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
 	c.api.Blocks = blocks
 	blocks.SetEnforcer(routers.SetBlocks)
-	registry := metrics.New(metrics.Sources{Store: c.store, Gateway: routers, Audit: c.audit, ReadStatus: c.api.BuildStatus})
+	registry := metrics.New(metrics.Sources{Gateway: routers, Audit: c.recorder.audit, ReadStatus: c.api.BuildStatus, ReadView: c.api.ReadView})
 	c.api.ObserveRequest = registry.ObserveRequest
 	return c.startMetricsListener(registry.NewHandler())
 }
@@ -189,19 +161,6 @@ type blockRelay struct{ *block.Manager }
 func (r blockRelay) AcceptBlock(relayed *apiv1.PendingBlock) (isPending bool) {
 	settlement, _ := r.AcceptRelayed(relayed)
 	return settlement == block.Pending
-}
-
-func (c *Controller) recordGatewayEvent(event gateway.AuditEvent) {
-	if !c.audit.HasSubscribers() {
-		return
-	}
-	detail := event.Operation
-	if event.Identity != "" && event.Router != "" {
-		detail += " through " + event.Router
-	}
-	c.audit.Record(&apiv1.AuditEvent{
-		Type: event.Kind, Actor: cmp.Or(event.Identity, event.Router), Target: event.Service, Detail: detail, Index: event.Index, Count: uint64(event.Count),
-	}, event.Err)
 }
 
 // Address returns the address of the TLS listener.

@@ -91,7 +91,7 @@ func TestExplainCountsOfflineTerminators(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitUntil(t, "the terminator is offline", func() bool { return !findTerminator(t, c.admin).GetOnline() })
-	const expected = "0 of 1 terminators are online"
+	const expected = "no terminator is online: host host is connected to router edge, but has withdrawn the service"
 	steps := must(c.admin.Explain(ctx, "scanner", "echo")).Steps
 	if !slices.ContainsFunc(steps, func(step *apiv1.ExplainStep) bool { return step.Detail == expected && !step.Passed }) {
 		t.Errorf("steps = %v, expected a failed step with %q", steps, expected)
@@ -103,17 +103,18 @@ func TestRuntimeStateWithoutQuorum(t *testing.T) {
 	c.startNetwork()
 	host, scanner := c.enroll(&apiv1.Identity{Name: "host"}), c.enroll(&apiv1.Identity{Name: "scanner"})
 	c.loseQuorum(0, 1)
-	if explanation := must(c.admin.Explain(ctx, "scanner", "echo")); !explanation.Allowed || !slices.Equal(listFailedSteps(explanation), []string{"terminator", "path"}) {
+	if explanation := must(c.admin.Explain(ctx, "scanner", "echo")); !explanation.Allowed || !slices.Equal(listFailedSteps(explanation), []string{"presence", "terminator", "path"}) {
 		t.Errorf("explanation with no host = %v", explanation)
 	}
 	c.startEchoHost(host)
 	if terminator := findTerminator(t, c.admin); !terminator.Provisional || terminator.Host != "host" || terminator.Router != "edge" {
 		t.Errorf("terminator = %v, expected a provisional one", terminator)
 	}
-	if explanation := must(c.admin.Explain(ctx, "scanner", "echo")); !explanation.Connectable || !slices.Equal(explanation.Policies, []string{"dial"}) {
-		t.Errorf("explanation = %v", explanation)
-	}
 	dialEcho(t, c.openSDK(scanner))
+	waitUntil(t, "the scanner can connect", func() bool {
+		explanation := must(c.admin.Explain(ctx, "scanner", "echo"))
+		return explanation.Connectable && slices.Equal(explanation.Policies, []string{"dial"})
+	})
 	var circuits []*apiv1.CircuitStatus
 	waitUntil(t, "the ingress has reported the circuit", func() bool {
 		circuits = must(c.admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{})).Circuits

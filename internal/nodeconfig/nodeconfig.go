@@ -26,6 +26,9 @@ const (
 	DefaultMetricsAddress = "127.0.0.1:9470"
 	// metricsOff is the value of metrics_listen that disables the listener.
 	metricsOff = "off"
+
+	defaultAccessLogSize = 1 << 30
+	minAccessLogSize     = 16 << 20
 )
 
 // hostNamePattern requires a letter, so that a malformed IPv4 address is not taken for a name.
@@ -50,6 +53,24 @@ type Controller struct {
 	Node `yaml:",inline"`
 	// AuditFile, if set, receives audit events as JSON lines.
 	AuditFile string `yaml:"audit_file,omitempty"`
+	// AccessLogSize bounds the access log: a number of MiB or GiB, or off. Empty means 1GiB.
+	AccessLogSize string `yaml:"access_log_size,omitempty"`
+}
+
+// ParseAccessLogSize returns bytes, or 0 if the log is off.
+func (c Controller) ParseAccessLogSize() (int64, error) {
+	if c.AccessLogSize == "" {
+		return defaultAccessLogSize, nil
+	} else if strings.EqualFold(c.AccessLogSize, "off") {
+		return 0, nil
+	}
+	for unit, shift := range map[string]int{"MiB": 20, "GiB": 30} {
+		number, hasUnit := strings.CutSuffix(c.AccessLogSize, unit)
+		if count, err := strconv.ParseUint(strings.TrimSpace(number), 10, 32); hasUnit && err == nil && count<<shift >= minAccessLogSize {
+			return int64(count << shift), nil
+		}
+	}
+	return 0, fmt.Errorf("%q is not supported, expected off, or a size of at least 16MiB such as 512MiB or 20GiB", c.AccessLogSize)
 }
 
 // Router is a router's config file.
@@ -80,6 +101,9 @@ func LoadController(path string) (Controller, error) {
 	file.checkNode(&config.Node)
 	file.requireField("data_dir", config.DataDirectory)
 	file.resolvePath("audit_file", &config.AuditFile)
+	if _, err := config.ParseAccessLogSize(); err != nil {
+		file.reportField("access_log_size", "%v", err)
+	}
 	return config, file.firstError
 }
 

@@ -222,12 +222,6 @@ func (s *Server) authorizeRead(ctx context.Context, minIndex uint64, linearizabl
 	return s.Store.Current(), nil
 }
 
-// authorizeDiagnosis is authorizeRead for a local read that also reports the lease.
-func (s *Server) authorizeDiagnosis(ctx context.Context, minIndex uint64) (state, error) {
-	_, err := s.authorizeRead(ctx, minIndex, false)
-	return s.readState(), err
-}
-
 func (s *Server) authorizeController(request *http.Request) error {
 	ctx := request.Context()
 	peer, err := readPeer(ctx)

@@ -106,7 +106,7 @@ func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, strea
 		// The status names these blocks at any lease age too.
 		_, err = s.authorizeAdmin(ctx, lease.ClusterStatus)
 	} else {
-		_, err = s.authorizeDiagnosis(ctx, request.MinIndex)
+		_, err = s.authorizeRead(ctx, request.MinIndex, false)
 	}
 	if err != nil {
 		return encodeError(err)
@@ -123,31 +123,6 @@ func (s *Server) Backup(ctx context.Context, request *apiv1.BackupRequest, strea
 	admin, _ := readPeer(ctx)
 	s.Audit.Record(&apiv1.AuditEvent{Type: audit.TypeBackup, Actor: admin.Name, Index: info.Index}, err)
 	return encodeError(err)
-}
-
-// WatchAudit implements ClusterService.
-func (s *Server) WatchAudit(ctx context.Context, _ *apiv1.WatchAuditRequest, stream *connect.ServerStream[apiv1.AuditEvent]) error {
-	if _, err := s.authorizeAdmin(ctx, lease.LocalRead); err != nil {
-		return encodeError(err)
-	}
-	subscription, err := s.Audit.Subscribe()
-	if err != nil {
-		return encodeError(err)
-	}
-	defer subscription.Close()
-	for event := subscription.Receive(ctx); event != nil; event = subscription.Receive(ctx) {
-		// The stream of a revoked caller, or of a controller whose lease has ended, stops before its next event.
-		if _, err := s.authenticateAdmin(ctx); err != nil {
-			return encodeError(err)
-		}
-		if err := s.checkRequestLease(ctx, lease.LocalRead); err != nil {
-			return encodeError(err)
-		}
-		if err := stream.Send(event); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // TrustDisk implements LocalService.

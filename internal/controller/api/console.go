@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
-	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -28,24 +28,57 @@ func (s *Server) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 
 // GetNetwork implements ConsoleService.
 func (s *Server) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
-	snapshot, err := s.authorizeRead(ctx, request.MinIndex, false)
+	view, err := s.authorizeView(ctx, request.MinIndex, false)
 	if err != nil {
 		return nil, err
 	}
-	summary := console.SummarizeNetwork(snapshot, s.readPresence(snapshot), s.Gateway.ListLinks())
-	summary.Controller = s.ReadCredentials().Name
-	return summary, nil
+	return console.SummarizeNetwork(view), nil
 }
 
 // Search implements ConsoleService.
 func (s *Server) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
-	snapshot, err := s.authorizeRead(ctx, request.MinIndex, false)
+	view, err := s.authorizeView(ctx, request.MinIndex, false)
 	if err != nil {
 		return nil, err
 	}
-	return console.Search(snapshot, s.readPresence(snapshot), s.Gateway.IsBlocked, request.Query)
+	return console.Search(view, request.Query)
 }
 
-func (s *Server) readPresence(snapshot *store.Snapshot) console.Presence {
-	return console.Presence{Routers: s.indexRouterPresence(), Terminators: s.listTerminators(snapshot)}
+// DescribeIdentity implements ConsoleService.
+func (s *Server) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
+	view, object, err := s.authorizeDescription(ctx, apiv1.Kind_KIND_IDENTITY, request.Name, request.MinIndex)
+	if err != nil {
+		return nil, err
+	}
+	return console.DescribeIdentity(view, object.GetIdentity(), request.Service), nil
+}
+
+// DescribeService implements ConsoleService.
+func (s *Server) DescribeService(ctx context.Context, request *apiv1.DescribeServiceRequest) (*apiv1.ServiceDescription, error) {
+	view, object, err := s.authorizeDescription(ctx, apiv1.Kind_KIND_SERVICE, request.Name, request.MinIndex)
+	if err != nil {
+		return nil, err
+	}
+	return console.DescribeService(view, object.GetService()), nil
+}
+
+// DescribeRouter implements ConsoleService.
+func (s *Server) DescribeRouter(ctx context.Context, request *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {
+	view, object, err := s.authorizeDescription(ctx, apiv1.Kind_KIND_ROUTER, request.Name, request.MinIndex)
+	if err != nil {
+		return nil, err
+	}
+	return console.DescribeRouter(view, object.GetRouter(), request.After), nil
+}
+
+func (s *Server) authorizeDescription(ctx context.Context, kind apiv1.Kind, name string, minIndex uint64) (*diagnosis.View, *apiv1.Object, error) {
+	view, err := s.authorizeView(ctx, minIndex, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	object := view.Snapshot.Get(kind, name)
+	if object == nil {
+		return nil, nil, newNotFound(kind, name).WithIndex(view.Snapshot.Index())
+	}
+	return view, object, nil
 }

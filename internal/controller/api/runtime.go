@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -23,28 +23,45 @@ func selectItems[Item any](items []Item, request *apiv1.ListRuntimeRequest, read
 	return items, false
 }
 
-func (s *Server) indexRouterPresence() map[ids.Router]routing.RouterStatus {
-	routers := s.Gateway.ListRouters()
-	presence := make(map[ids.Router]routing.RouterStatus, len(routers))
-	for _, router := range routers {
-		presence[router.ID] = router
+// ReadView returns the input of one diagnosis. Its snapshot is at least as recent as any earlier one.
+func (s *Server) ReadView() *diagnosis.View {
+	return diagnosis.NewView(s.ReadCredentials().Name, s.Gateway.ReadState(), s.Gateway, s.Devices, s.Audit.ReadTimeMs())
+}
+
+// authorizeView is authorizeRead for a read of presence.
+func (s *Server) authorizeView(ctx context.Context, minIndex uint64, linearizable bool) (*diagnosis.View, error) {
+	if _, err := s.authorizeRead(ctx, minIndex, linearizable); err != nil {
+		return nil, err
 	}
-	return presence
+	return s.ReadView(), nil
+}
+
+// ListDevices implements RuntimeService.
+func (s *Server) ListDevices(ctx context.Context, request *apiv1.ListDevicesRequest) (*apiv1.ListDevicesResponse, error) {
+	view, err := s.authorizeView(ctx, request.MinIndex, request.Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.ListDevicesResponse{Index: view.Snapshot.Index()}
+	if _, exists := view.Snapshot.IdentityByName(request.Name); request.Name != "" && !exists {
+		return nil, newNotFound(apiv1.Kind_KIND_IDENTITY, request.Name).WithIndex(response.Index)
+	}
+	if request.Router != "" && view.Snapshot.RouterByName(request.Router) == nil {
+		return nil, newNotFound(apiv1.Kind_KIND_ROUTER, request.Router).WithIndex(response.Index)
+	}
+	response.Devices, response.Truncated = view.ListDevices(request)
+	return response, nil
 }
 
 // ListRouters implements RuntimeService.
 func (s *Server) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListRoutersResponse, error) {
-	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	view, err := s.authorizeView(ctx, request.MinIndex, request.Linearizable)
 	if err != nil {
 		return nil, err
 	}
-	response, presence := &apiv1.ListRoutersResponse{Index: snapshot.Index()}, s.indexRouterPresence()
-	for router := range snapshot.Routers() {
-		status := presence[ids.Router(router.Id)]
-		response.Routers = append(response.Routers, &apiv1.RouterStatus{
-			Router: router, Online: status.Alive, Connected: status.Connected, Address: status.Address,
-			CircuitCount: status.CircuitCount, DeviceCount: status.DeviceCount,
-		})
+	response := &apiv1.ListRoutersResponse{Index: view.Snapshot.Index()}
+	for router := range view.Snapshot.Routers() {
+		response.Routers = append(response.Routers, view.DescribeRouter(router))
 	}
 	response.Routers, response.Truncated = selectItems(response.Routers, request, func(status *apiv1.RouterStatus) string { return status.Router.Name })
 	return response, nil
@@ -75,7 +92,7 @@ func (s *Server) listTerminators(snapshot *store.Snapshot) []*apiv1.TerminatorSt
 		settings := snapshot.HostSettings(k.service, k.host)
 		byKey[k] = &apiv1.TerminatorStatus{
 			Name: store.TerminatorRecordName(k.service, k.host, k.router, k.instance), Instance: k.instance,
-			Service: formatServiceName(snapshot, k.service), Host: formatIdentityName(snapshot, k.host), Router: formatRouterName(snapshot, k.router),
+			Service: snapshot.FormatServiceName(k.service), Host: snapshot.FormatIdentityName(k.host), Router: snapshot.FormatRouterName(k.router),
 			Cost: settings.GetCost(), Precedence: settings.GetPrecedence(), Disabled: settings.GetDisabled(),
 		}
 		terminators = append(terminators, byKey[k])
@@ -103,17 +120,13 @@ func (s *Server) listTerminators(snapshot *store.Snapshot) []*apiv1.TerminatorSt
 
 // ListLinks implements RuntimeService.
 func (s *Server) ListLinks(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListLinksResponse, error) {
-	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+	view, err := s.authorizeView(ctx, request.MinIndex, request.Linearizable)
 	if err != nil {
 		return nil, err
 	}
-	response := &apiv1.ListLinksResponse{Index: snapshot.Index()}
+	response := &apiv1.ListLinksResponse{Index: view.Snapshot.Index()}
 	for _, link := range s.Gateway.ListLinks() {
-		first, second := formatRouterName(snapshot, link.From), formatRouterName(snapshot, link.To)
-		from, to := min(first, second), max(first, second)
-		response.Links = append(response.Links, &apiv1.LinkStatus{
-			Name: from + "/" + to, From: from, To: to, Up: link.Up, RoundTripUs: uint32(link.RoundTrip.Microseconds()),
-		})
+		response.Links = append(response.Links, view.DescribeLink(link))
 	}
 	response.Links, response.Truncated = selectItems(response.Links, request, (*apiv1.LinkStatus).GetName)
 	return response, nil
@@ -136,8 +149,8 @@ func (s *Server) ListCircuits(ctx context.Context, request *apiv1.ListRuntimeReq
 			break
 		}
 		response.Circuits = append(response.Circuits, &apiv1.CircuitStatus{
-			Id: id, Service: formatServiceName(snapshot, circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
-			Path: formatRouterNames(snapshot, circuit.Path), Identity: formatIdentityName(snapshot, circuit.Identity), Host: formatIdentityName(snapshot, circuit.Host),
+			Id: id, Service: snapshot.FormatServiceName(circuit.Service), Owner: owner, Epoch: uint64(circuit.Epoch),
+			Path: snapshot.FormatRouterNames(circuit.Path), Identity: snapshot.FormatIdentityName(circuit.Identity), Host: snapshot.FormatIdentityName(circuit.Host),
 		})
 	}
 	return response, nil

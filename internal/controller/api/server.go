@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
@@ -41,11 +42,11 @@ type Server struct {
 	Blocks          *block.Manager
 	Audit           *audit.Log
 	History         *console.History
+	Devices         *presence.Table
 	// ObserveRequest is called after each unary request.
 	ObserveRequest func(procedure string, err error, duration time.Duration)
 
 	admission admission
-	pendingHandlers
 }
 
 // NewHandler returns the routes of the TLS listener. Each request's context

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/version"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -29,7 +30,9 @@ func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*api
 	if _, err := s.authorizeAdmin(ctx, lease.ClusterStatus); err != nil {
 		return nil, err
 	}
-	return s.BuildStatus(), nil
+	status := s.BuildStatus()
+	status.Outage, _ = s.ReadView().DescribeOutage()
+	return status, nil
 }
 
 // BuildStatus returns this controller's view of the cluster.
@@ -60,6 +63,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 			stats := s.Gateway.Stats()
 			described.Reachable, described.Ready, described.Index, described.Lease = true, current.status.Ready, status.Index, status.Lease
 			described.RouterCount, described.CircuitCount = uint32(stats.ConnectedRouters), uint64(stats.Circuits)
+			described.Version = version.Number
 		}
 		status.Members = append(status.Members, described)
 	}

@@ -104,13 +104,11 @@ func (s *Server) commitAsAdmin(ctx context.Context, admin store.Identity, reques
 		return nil, err
 	}
 	response, err := s.commitRequest(ctx, scopedID, transaction, contentHash)
-	if s.Audit.HasSubscribers() {
-		result := response.GetResult()
-		s.Audit.Record(&apiv1.AuditEvent{
-			Type: audit.TypeWrite, Actor: admin.Name, Target: describeTargets(transaction), Detail: "request_id=" + requestID,
-			Index: response.GetIndex(), Count: uint64(result.GetCreatedCount() + result.GetUpdatedCount() + result.GetDeletedCount()),
-		}, err)
-	}
+	result := response.GetResult()
+	s.Audit.Record(&apiv1.AuditEvent{
+		Type: audit.TypeWrite, Actor: admin.Name, Target: describeTargets(transaction), Detail: "request_id=" + requestID,
+		Index: response.GetIndex(), Count: uint64(result.GetCreatedCount() + result.GetUpdatedCount() + result.GetDeletedCount()),
+	}, err)
 	return response, err
 }
 

@@ -1,133 +1,177 @@
-// Package audit distributes audit events. Recording never blocks: a subscriber
-// that falls behind loses events, and is told how many.
+// Package audit distributes audit events to the access log and to subscribers.
+// Recording never blocks: a receiver that falls behind loses events, and is told how many.
 package audit
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Event types that do not come from the gateway.
 const (
-	TypeWrite      = "write"
+	TypeCircuit    = "circuit"
+	TypeWrite      = accesslog.TypeWrite
 	TypeEnrollment = "enrollment"
 	TypeDenial     = "denial"
 	TypeBlock      = "block"
 	TypeRecovery   = "recovery"
 	TypeBackup     = "backup"
-	TypeDropped    = "dropped"
+	TypeDropped    = accesslog.TypeDropped
 )
 
-const (
-	// queueCapacity holds 12 s of the reference network's peak login rate.
-	queueCapacity  = 8192
-	maxSubscribers = 16
+var (
+	// Types lists every type of event.
+	Types = []string{
+		TypeCircuit, gateway.AuditLogin, TypeDenial, TypeWrite, TypeEnrollment, gateway.AuditTakeover, gateway.AuditRevocation,
+		TypeBlock, TypeBackup, TypeRecovery, TypeDropped,
+	}
+	// changeTypes are stored apart, so that no amount of traffic displaces them.
+	changeTypes = []string{TypeWrite, TypeEnrollment, TypeBlock, TypeBackup, TypeRecovery}
 )
 
 // Log is safe for concurrent use.
 type Log struct {
 	controller string
 	readStatus func() lease.Status
-	dropCount  atomic.Uint64
+	// dropCount sums the events that subscribers have lost, and lostCount those that the access log lacks.
+	dropCount, lostCount atomic.Uint64
+	// accessWriter and changeWriter are nil unless OpenStores has succeeded.
+	accessWriter, changeWriter *writer
 
-	// mutex serializes the replacement of subscribers, which is copy-on-write.
-	mutex       sync.Mutex
-	subscribers atomic.Pointer[[]*Subscription]
+	// mutex is a leaf. It guards the fields below and every queue.
+	mutex sync.Mutex
+	// sequence is that of the last event. It starts from the wall clock in
+	// microseconds, so that it also increases across the loss of a disk.
+	sequence      uint64
+	subscriptions []*Subscription
 }
 
-// New returns the log of the named controller.
+// New returns the log of the named controller. It stores nothing before OpenStores.
 func New(controller string, readStatus func() lease.Status) *Log {
-	log := &Log{controller: controller, readStatus: readStatus}
-	log.subscribers.Store(&[]*Subscription{})
-	return log
+	return &Log{controller: controller, readStatus: readStatus, sequence: uint64(time.Now().UnixMicro())}
 }
 
-// HasSubscribers lets a frequent caller skip building an event.
-func (l *Log) HasSubscribers() bool { return len(*l.subscribers.Load()) > 0 }
-
-// DropCount returns the events lost so far, summed over subscribers.
-func (l *Log) DropCount() uint64 { return l.dropCount.Load() }
+// ReadTimeMs returns cluster time, or the wall clock while that is unknown.
+func (l *Log) ReadTimeMs() int64 {
+	if now := l.readStatus().ClusterTime; !now.IsZero() {
+		return now.UnixMilli()
+	}
+	return time.Now().UnixMilli()
+}
 
 // Record takes ownership of event. outcome is nil on success.
 func (l *Log) Record(event *apiv1.AuditEvent, outcome error) {
-	l.stampEvent(event)
+	event.TimeMs = l.ReadTimeMs()
 	if failure := apierror.ToProto(outcome); failure != nil {
-		event.ErrorCode, event.Index = apierror.Code(failure.Code).Error(), max(event.Index, failure.Index)
+		event.ErrorCode = apierror.Code(failure.Code).Error()
+		event.Index = max(event.Index, failure.Index)
 		if event.Detail != "" {
 			event.Detail += ": "
 		}
 		event.Detail += failure.Message
 	}
 	// Routers relay a device's text unchecked, and protobuf refuses to encode invalid UTF-8.
-	for _, text := range []*string{&event.Actor, &event.Target, &event.Detail} {
-		*text = strings.ToValidUTF8(*text, "\uFFFD")
+	for _, text := range []*string{&event.Actor, &event.Target, &event.Detail, &event.Service} {
+		*text = sanitizeText(*text)
 	}
-	for _, subscription := range *l.subscribers.Load() {
-		select {
-		case subscription.queue <- event:
-		default:
-			subscription.unreportedDrops.Add(1)
-			l.dropCount.Add(1)
+	destination := l.accessWriter
+	if slices.Contains(changeTypes, event.Type) {
+		destination = l.changeWriter
+	}
+	l.publish(accesslog.AppendRecord(nil, event), destination)
+}
+
+func sanitizeText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+
+// publish takes ownership of records. destination may be nil.
+func (l *Log) publish(records []byte, destination *writer) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := l.assignSequences(records)
+	if destination != nil && !destination.queue.push(records, count) {
+		l.lostCount.Add(count)
+	}
+	for _, subscription := range l.subscriptions {
+		if !subscription.queue.push(records, count) {
+			l.dropCount.Add(count)
 		}
 	}
 }
 
-func (l *Log) stampEvent(event *apiv1.AuditEvent) *apiv1.AuditEvent {
-	event.Controller = l.controller
-	if now := l.readStatus().ClusterTime; !now.IsZero() {
-		event.TimeMs = now.UnixMilli()
+// assignSequences requires mutex.
+func (l *Log) assignSequences(records []byte) (count uint64) {
+	for record := range accesslog.SplitRecords(records) {
+		count++
+		record.SetSequence(l.sequence + count)
 	}
-	return event
+	l.sequence += count
+	return count
 }
 
-// Subscription receives the events recorded after Subscribe.
-type Subscription struct {
-	log             *Log
-	queue           chan *apiv1.AuditEvent
-	unreportedDrops atomic.Uint64
+// Stats counts events since the start.
+type Stats struct {
+	// DropCount sums what subscribers and the audit file have lost.
+	DropCount uint64
+	// LostCount is what the access log lacks, because its queue, its disk or a router's queue was full.
+	LostCount uint64
+	// StoredSize is the bytes of the access log.
+	StoredSize int64
 }
 
-// Subscribe returns OVERLOADED if there are too many subscribers.
-func (l *Log) Subscribe() (*Subscription, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	current := *l.subscribers.Load()
-	if len(current) >= maxSubscribers {
-		return nil, apierror.New(apierror.Overloaded, "the audit stream has its limit of %d subscribers", maxSubscribers)
+// Stats returns the current Stats.
+func (l *Log) Stats() Stats {
+	stats := Stats{DropCount: l.dropCount.Load(), LostCount: l.lostCount.Load()}
+	for _, store := range l.listStores() {
+		stats.StoredSize += store.Stats().Size
 	}
-	subscription := &Subscription{log: l, queue: make(chan *apiv1.AuditEvent, queueCapacity)}
-	l.subscribers.Store(new(append(slices.Clone(current), subscription)))
-	return subscription, nil
+	return stats
 }
 
-// Receive returns the next event, which the caller must not modify. Once ctx has
-// ended it returns the queued events, then nil.
-func (s *Subscription) Receive(ctx context.Context) *apiv1.AuditEvent {
-	if count := s.unreportedDrops.Swap(0); count > 0 {
-		return s.log.stampEvent(&apiv1.AuditEvent{Type: TypeDropped, Count: count})
+// queue holds batches of records for one receiver. Log.mutex guards it.
+type queue struct {
+	capacity int
+	batches  [][]byte
+	size     int
+	// unreportedCount is the number of events dropped since the last take.
+	unreportedCount uint64
+	ready           chan struct{}
+}
+
+func newQueue(capacity int) queue { return queue{capacity: capacity, ready: make(chan struct{}, 1)} }
+
+// push drops records if the queue is full.
+func (q *queue) push(records []byte, count uint64) (isAccepted bool) {
+	if isAccepted = q.size < q.capacity; isAccepted {
+		q.batches = append(q.batches, records)
+		q.size += cap(records)
+	} else {
+		q.unreportedCount += count
 	}
-	if len(s.queue) > 0 {
-		return <-s.queue
-	}
+	q.signal()
+	return isAccepted
+}
+
+func (q *queue) signal() {
 	select {
-	case event := <-s.queue:
-		return event
-	case <-ctx.Done():
-		return nil
+	case q.ready <- struct{}{}:
+	default:
 	}
 }
 
-// Close stops the delivery of new events.
-func (s *Subscription) Close() {
-	s.log.mutex.Lock()
-	defer s.log.mutex.Unlock()
-	remaining := slices.DeleteFunc(slices.Clone(*s.log.subscribers.Load()), func(other *Subscription) bool { return other == s })
-	s.log.subscribers.Store(&remaining)
+// take empties the queue. The dropped events followed the batches.
+func (q *queue) take() (batches [][]byte, droppedCount uint64) {
+	batches, droppedCount = q.batches, q.unreportedCount
+	q.batches = nil
+	q.size = 0
+	q.unreportedCount = 0
+	return batches, droppedCount
 }

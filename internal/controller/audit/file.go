@@ -6,34 +6,34 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"slices"
 )
 
-// maxBatchSize bounds the bytes of one write.
-const maxBatchSize = 64 << 10
+// maxWriteLength bounds the events of one write.
+const maxWriteLength = 256
 
 // WriteLines copies events to output as JSON lines, until ctx ends. Events of a
 // failed write count as dropped.
 func (s *Subscription) WriteLines(ctx context.Context, output io.Writer, logger *slog.Logger) {
 	var (
-		batch      bytes.Buffer
-		eventCount uint64
-		failing    bool
+		lines     bytes.Buffer
+		isFailing bool
 	)
-	encoder := json.NewEncoder(&batch)
-	for event := s.Receive(ctx); event != nil; event = s.Receive(ctx) {
-		_ = encoder.Encode(event) // A message of strings and integers always encodes.
-		eventCount++
-		if len(s.queue) > 0 && batch.Len() < maxBatchSize {
-			continue
-		}
-		_, err := output.Write(batch.Bytes())
-		if err != nil {
-			s.log.dropCount.Add(eventCount)
-			if !failing {
-				logger.Error("cannot write the audit file", "error", err)
+	encoder := json.NewEncoder(&lines)
+	for events := s.Receive(ctx); events != nil; events = s.Receive(ctx) {
+		for batch := range slices.Chunk(events, maxWriteLength) {
+			lines.Reset()
+			for _, event := range batch {
+				_ = encoder.Encode(event) // A message of strings and integers always encodes.
 			}
+			_, err := output.Write(lines.Bytes())
+			if err != nil {
+				s.log.dropCount.Add(uint64(len(batch)))
+				if !isFailing {
+					logger.Error("cannot write the audit file", "error", err)
+				}
+			}
+			isFailing = err != nil
 		}
-		failing, eventCount = err != nil, 0
-		batch.Reset()
 	}
 }

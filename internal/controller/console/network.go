@@ -5,51 +5,60 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
-	maxRegionCount   = 12
-	maxListedCount   = 100
-	mergedRegionName = "other regions"
+	maxRegionCount      = 12
+	maxListedCount      = 100
+	maxSummaryHostCount = 3
+	mergedRegionName    = "other regions"
 )
 
-// Presence is one controller's view of what is online.
-type Presence struct {
-	Routers     map[ids.Router]routing.RouterStatus
-	Terminators []*apiv1.TerminatorStatus
+var severities = map[apiv1.RouterHealth]int{
+	apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED: 1,
+	apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED: 2,
+	apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:  3,
 }
 
 // SummarizeNetwork aggregates edge routers and links by region, and lists what is faulty.
-func SummarizeNetwork(snapshot *store.Snapshot, presence Presence, links []routing.LinkStatus) *apiv1.NetworkSummary {
+func SummarizeNetwork(view *diagnosis.View) *apiv1.NetworkSummary {
+	snapshot, topology := view.Snapshot, view.Topology()
 	summary := &apiv1.NetworkSummary{
-		Index:        snapshot.Index(),
+		Index: snapshot.Index(), Controller: view.Controller(), Connectivity: view.SummarizeConnectivity(),
 		ServiceCount: uint32(snapshot.Count(apiv1.Kind_KIND_SERVICE)), IdentityCount: uint32(snapshot.Count(apiv1.Kind_KIND_IDENTITY)),
 	}
 	var regionIndexes map[string]uint32
 	summary.Regions, regionIndexes = listRegions(snapshot)
-	routers := map[ids.Router]*apiv1.RouterSummary{}
-	for router := range snapshot.Routers() {
-		routers[ids.Router(router.Id)] = &apiv1.RouterSummary{Name: router.Name, Region: router.Region, Transit: router.Transit, Draining: router.GetDraining()}
-	}
-	summary.Links = countLinks(links, routers, regionIndexes)
+	summary.Links = countLinks(topology, regionIndexes)
 
-	var faulty []*apiv1.RouterSummary
+	var (
+		faulty     []*apiv1.RouterSummary
+		unenrolled []string
+	)
 	for configured := range snapshot.Routers() {
-		router, status := routers[ids.Router(configured.Id)], presence.Routers[ids.Router(configured.Id)]
-		addRouter(summary.Regions[regionIndexes[router.Region]], router, status)
+		id := ids.Router(configured.Id)
+		router := topology.Routers[id]
+		if router.Health == apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED {
+			unenrolled = append(unenrolled, router.Name)
+			continue
+		}
+		addRouter(summary.Regions[regionIndexes[router.Region]], router, view.Routers[id].DeviceCount)
 		if router.Health != apiv1.RouterHealth_ROUTER_HEALTH_ONLINE {
 			faulty = append(faulty, router)
 		}
 	}
 	slices.SortStableFunc(faulty, func(a, b *apiv1.RouterSummary) int {
-		return cmp.Or(compareTrueFirst(a.Transit, b.Transit), cmp.Compare(b.Health, a.Health))
+		return cmp.Or(ordered.CompareBools(b.Transit, a.Transit), cmp.Compare(severities[b.Health], severities[a.Health]),
+			cmp.Compare(b.AffectedDeviceCount, a.AffectedDeviceCount))
 	})
 	summary.FaultyRouters, summary.FaultyRouterCount = truncateList(faulty)
-	summary.OfflineServices, summary.OfflineServiceCount = truncateList(listOfflineServices(snapshot, presence))
+	summary.UnenrolledRouters, summary.UnenrolledRouterCount = truncateList(unenrolled)
+	addServices(summary, view)
 	return summary
 }
 
@@ -81,17 +90,12 @@ func listRegions(snapshot *store.Snapshot) (regions []*apiv1.RegionSummary, inde
 	return regions, indexes
 }
 
-// countLinks sets the link counts of routers, and returns the links between regions.
-func countLinks(links []routing.LinkStatus, routers map[ids.Router]*apiv1.RouterSummary, regionIndexes map[string]uint32) []*apiv1.RegionLink {
+// countLinks returns the links between regions.
+func countLinks(topology *diagnosis.Topology, regionIndexes map[string]uint32) []*apiv1.RegionLink {
 	var byPair [maxRegionCount][maxRegionCount]*apiv1.RegionLink
 	var regionLinks []*apiv1.RegionLink
-	for _, link := range links {
-		first, second := routers[link.From], routers[link.To]
-		if first == nil || second == nil {
-			continue
-		}
-		countUplink(first, second, link.Up)
-		countUplink(second, first, link.Up)
+	for _, link := range topology.Links {
+		first, second := topology.Routers[link.From], topology.Routers[link.To]
 		firstRegion, secondRegion := regionIndexes[first.Region], regionIndexes[second.Region]
 		from, to := min(firstRegion, secondRegion), max(firstRegion, secondRegion)
 		if from == to {
@@ -112,72 +116,37 @@ func countLinks(links []routing.LinkStatus, routers map[ids.Router]*apiv1.Router
 	return regionLinks
 }
 
-// countUplink ignores a link to an edge router, so that one site's outage does
-// not mark its transit routers as degraded.
-func countUplink(router, peer *apiv1.RouterSummary, up bool) {
-	if !peer.Transit {
-		return
-	}
-	router.LinkCount++
-	if up {
-		router.UpLinkCount++
-	}
-}
-
-// addRouter sets router.Health and adds router to region.
-func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, status routing.RouterStatus) {
-	var edgeCount *uint32
+func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, deviceCount uint32) {
+	region.DeviceCount += deviceCount
 	switch {
-	case !status.Alive:
-		router.Health, edgeCount = apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE, &region.OfflineEdgeCount
-	case router.UpLinkCount < router.LinkCount:
-		router.Health, edgeCount = apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED, &region.DegradedEdgeCount
-	default:
-		router.Health, edgeCount = apiv1.RouterHealth_ROUTER_HEALTH_ONLINE, &region.OnlineEdgeCount
-	}
-	region.DeviceCount += status.DeviceCount
-	if router.Transit {
+	case router.Transit:
 		region.TransitRouters = append(region.TransitRouters, router)
-	} else {
-		*edgeCount++
+	case router.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:
+		region.OfflineEdgeCount++
+	case router.Health == apiv1.RouterHealth_ROUTER_HEALTH_ONLINE:
+		region.OnlineEdgeCount++
+	default:
+		region.DegradedEdgeCount++
 	}
 }
 
-// findOnlineServices returns the names of the services that have a usable terminator.
-func (p Presence) findOnlineServices() map[string]bool {
-	online := map[string]bool{}
-	for _, terminator := range p.Terminators {
-		if terminator.Online && !terminator.Disabled {
-			online[terminator.Service] = true
+func addServices(summary *apiv1.NetworkSummary, view *diagnosis.View) {
+	var unhosted []string
+	for service := range view.Snapshot.Services() {
+		id := ids.Service(service.Id)
+		switch view.ReadServiceState(id) {
+		case apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED:
+			unhosted = append(unhosted, service.Name)
+		case apiv1.ServiceState_SERVICE_STATE_OFFLINE:
+			if summary.OfflineServiceCount++; summary.OfflineServiceCount <= maxListedCount {
+				summary.OfflineServices = append(summary.OfflineServices, &apiv1.OfflineService{
+					Name: service.Name, TerminatorCount: uint32(view.CountHosts(id).Terminators), Hosts: view.DescribeHosts(id, maxSummaryHostCount),
+				})
+			}
+		default:
 		}
 	}
-	return online
-}
-
-func listOfflineServices(snapshot *store.Snapshot, presence Presence) (offline []*apiv1.OfflineService) {
-	online, terminatorCounts := presence.findOnlineServices(), map[string]uint32{}
-	for _, terminator := range presence.Terminators {
-		terminatorCounts[terminator.Service]++
-	}
-	for service := range snapshot.Services() {
-		if !online[service.Name] {
-			offline = append(offline, &apiv1.OfflineService{Name: service.Name, TerminatorCount: terminatorCounts[service.Name]})
-		}
-	}
-	slices.SortStableFunc(offline, func(a, b *apiv1.OfflineService) int {
-		return compareTrueFirst(a.TerminatorCount > 0, b.TerminatorCount > 0)
-	})
-	return offline
-}
-
-func compareTrueFirst(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
-	}
-	return 1
+	summary.UnhostedServices, summary.UnhostedServiceCount = truncateList(unhosted)
 }
 
 func truncateList[Item any](items []Item) (listed []Item, totalCount uint32) {

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -27,37 +32,83 @@ func buildSnapshot(t testing.TB, bodies ...proto.Message) *store.Snapshot {
 	return snapshot
 }
 
+// fakeNetwork has no paths.
+type fakeNetwork struct {
+	routers     []routing.RouterStatus
+	links       []routing.LinkStatus
+	terminators []routing.TerminatorStatus
+}
+
+func (n fakeNetwork) ListRouters() []routing.RouterStatus         { return n.routers }
+func (n fakeNetwork) ListLinks() []routing.LinkStatus             { return slices.Clone(n.links) }
+func (n fakeNetwork) ListTerminators() []routing.TerminatorStatus { return n.terminators }
+
+func (fakeNetwork) FindPath(ids.Router, ids.Service) ([]ids.Router, error) {
+	return nil, apierror.NoPath
+}
+
+// newView blocks the identity with ID 1.
+func newView(snapshot *store.Snapshot, network fakeNetwork) *diagnosis.View {
+	state := decision.State{Snapshot: snapshot, Blocks: decision.NewBlocks([]ids.Identity{1})}
+	return diagnosis.NewView("c1", state, network, presence.NewTable(func() int64 { return 1 }), 1)
+}
+
+func newRouter(id uint32, name, region string, isTransit bool) *apiv1.Router {
+	key := binary.BigEndian.AppendUint32(make([]byte, 28), id)
+	return &apiv1.Router{Id: id, Name: name, Region: region, Transit: isTransit, PublicKey: key, ExchangeKey: key}
+}
+
 func TestSummarizeNetwork(t *testing.T) {
 	snapshot := buildSnapshot(t,
-		&apiv1.Router{Id: 1, Name: "transit-east", Region: "east", Transit: true}, &apiv1.Router{Id: 2, Name: "transit-west", Region: "west", Transit: true},
-		&apiv1.Router{Id: 3, Name: "a-online", Region: "east"}, &apiv1.Router{Id: 4, Name: "b-degraded", Region: "east"}, &apiv1.Router{Id: 5, Name: "c-offline", Region: "west"},
-		&apiv1.Service{Name: "a-unhosted"}, &apiv1.Service{Name: "disabled"}, &apiv1.Service{Name: "offline"}, &apiv1.Service{Name: "online"})
-	presence := Presence{
-		Routers: map[ids.Router]routing.RouterStatus{1: {Alive: true}, 2: {Alive: true}, 3: {Alive: true, DeviceCount: 5}, 4: {Alive: true, DeviceCount: 2}},
-		Terminators: []*apiv1.TerminatorStatus{
-			{Service: "disabled", Online: true, Disabled: true}, {Service: "offline"}, {Service: "online", Online: true}, {Service: "online"},
-		},
-	}
+		newRouter(1, "transit-east", "east", true), newRouter(2, "transit-west", "west", true), newRouter(3, "a-online", "east", false),
+		newRouter(4, "b-degraded", "east", false), newRouter(5, "c-offline", "west", false), newRouter(6, "b-isolated", "west", false),
+		&apiv1.Router{Id: 7, Name: "unenrolled", Region: "west"},
+		&apiv1.Service{Id: 1, Name: "unhosted"}, &apiv1.Service{Id: 2, Name: "disabled"}, &apiv1.Service{Id: 3, Name: "offline"}, &apiv1.Service{Id: 4, Name: "online"},
+		&apiv1.Terminator{Name: "t2", Service: "disabled", Router: "a-online", Target: "a:1", Disabled: true},
+		&apiv1.Terminator{Name: "t3", Service: "offline", Router: "a-online", Target: "b:1"},
+		&apiv1.Terminator{Name: "t4", Service: "online", Router: "a-online", Target: "c:1"})
 	const deletedRouter = 99
-	actual := SummarizeNetwork(snapshot, presence, []routing.LinkStatus{
-		{From: 1, To: 2, Up: true, RoundTrip: 60 * time.Millisecond}, {From: 3, To: 1, Up: true}, {From: 3, To: 2, Up: true, RoundTrip: 70 * time.Millisecond},
-		{From: 4, To: 1, Up: true}, {From: 4, To: 2}, {From: 5, To: 2}, {From: deletedRouter, To: 1},
-	})
+	actual := SummarizeNetwork(newView(snapshot, fakeNetwork{
+		routers: []routing.RouterStatus{{ID: 1, Alive: true}, {ID: 2, Alive: true}, {ID: 3, Alive: true, DeviceCount: 5}, {ID: 4, Alive: true, DeviceCount: 2}, {ID: 6, Alive: true}},
+		terminators: []routing.TerminatorStatus{
+			{Service: 2, Router: 3, Instance: "t2", Online: true, Allowed: true}, {Service: 4, Router: 3, Instance: "t4", Online: true, Allowed: true},
+		},
+		links: []routing.LinkStatus{
+			{From: 1, To: 2, Up: true, RoundTrip: 60 * time.Millisecond}, {From: 3, To: 1, Up: true}, {From: 3, To: 2, Up: true, RoundTrip: 70 * time.Millisecond},
+			{From: 4, To: 1, Up: true}, {From: 4, To: 2}, {From: 5, To: 2}, {From: 6, To: 2}, {From: deletedRouter, To: 1},
+		},
+	}))
 	describeTransit := func(region string) []*apiv1.RouterSummary {
 		return []*apiv1.RouterSummary{{Name: "transit-" + region, Region: region, Transit: true, Health: apiv1.RouterHealth_ROUTER_HEALTH_ONLINE, LinkCount: 1, UpLinkCount: 1}}
 	}
+	describeOffline := func(service, terminator, target, detail string) *apiv1.OfflineService {
+		return &apiv1.OfflineService{Name: service, TerminatorCount: 1, Hosts: []*apiv1.ServiceHost{{Name: terminator, Target: target, Routers: []string{"a-online"}, Detail: detail}}}
+	}
 	expected := &apiv1.NetworkSummary{
-		Index: 1, ServiceCount: 4, OfflineServiceCount: 3, FaultyRouterCount: 2,
+		Index: 1, Controller: "c1", ServiceCount: 4, OfflineServiceCount: 2, FaultyRouterCount: 3,
+		Connectivity: &apiv1.Connectivity{
+			State: apiv1.ConnectivityState_CONNECTIVITY_STATE_PARTIAL, RouterCount: 6, OnlineRouterCount: 5, TransitCount: 2, OnlineTransitCount: 2, IsolatedRouterCount: 1,
+			Summary: "Router c-offline is offline, and router b-isolated is cut off from the transit routers, which affects 0 devices.",
+		},
 		Regions: []*apiv1.RegionSummary{
 			{Name: "east", TransitRouters: describeTransit("east"), OnlineEdgeCount: 1, DegradedEdgeCount: 1, DeviceCount: 7},
-			{Name: "west", TransitRouters: describeTransit("west"), OfflineEdgeCount: 1},
+			{Name: "west", TransitRouters: describeTransit("west"), OfflineEdgeCount: 1, DegradedEdgeCount: 1},
 		},
 		Links: []*apiv1.RegionLink{{From: 0, To: 1, LinkCount: 3, UpLinkCount: 2, RoundTripUs: 60_000}},
 		FaultyRouters: []*apiv1.RouterSummary{
 			{Name: "c-offline", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE, LinkCount: 1},
+			{Name: "b-isolated", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, LinkCount: 1},
 			{Name: "b-degraded", Region: "east", Health: apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED, LinkCount: 2, UpLinkCount: 1},
 		},
-		OfflineServices: []*apiv1.OfflineService{{Name: "disabled", TerminatorCount: 1}, {Name: "offline", TerminatorCount: 1}, {Name: "a-unhosted"}},
+		OfflineServices: []*apiv1.OfflineService{
+			describeOffline("disabled", "t2", "a:1", "terminator t2 is disabled"),
+			describeOffline("offline", "t3", "b:1", "terminator t3 is down: its target b:1 does not answer router a-online"),
+		},
+		UnhostedServices: []string{"unhosted"}, UnhostedServiceCount: 1, UnenrolledRouters: []string{"unenrolled"}, UnenrolledRouterCount: 1,
+	}
+	actual.Connectivity.NextStep = ""
+	for _, service := range actual.OfflineServices {
+		service.Hosts[0].NextStep = ""
 	}
 	if !proto.Equal(actual, expected) {
 		t.Errorf("summary = %v\nexpected  %v", actual, expected)
@@ -71,7 +122,7 @@ func buildFleet(t testing.TB, regionCount int) (snapshot *store.Snapshot, links 
 	var routers []proto.Message
 	for index := range fleetRouterCount {
 		id, isTransit := ids.Router(index+1), index < fleetTransitCount
-		routers = append(routers, &apiv1.Router{Id: uint32(id), Name: fmt.Sprintf("router-%d", id), Region: fmt.Sprintf("region-%d", index%regionCount), Transit: isTransit})
+		routers = append(routers, newRouter(uint32(id), fmt.Sprintf("router-%d", id), fmt.Sprintf("region-%d", index%regionCount), isTransit))
 		if !isTransit {
 			links = append(links, routing.LinkStatus{From: id, To: 1 + id%fleetTransitCount}, routing.LinkStatus{From: id, To: 1 + (id+1)%fleetTransitCount})
 		}
@@ -82,7 +133,7 @@ func buildFleet(t testing.TB, regionCount int) (snapshot *store.Snapshot, links 
 func TestSummaryIsBoundedAndCountsEveryRouter(t *testing.T) {
 	for _, regionCount := range []int{3, maxRegionCount, maxRegionCount + 1, 500} {
 		snapshot, links := buildFleet(t, regionCount)
-		summary, routerCount := SummarizeNetwork(snapshot, Presence{}, links), 0
+		summary, routerCount := SummarizeNetwork(newView(snapshot, fakeNetwork{links: links})), 0
 		for _, region := range summary.Regions {
 			routerCount += len(region.TransitRouters) + int(region.OfflineEdgeCount)
 		}
@@ -98,6 +149,6 @@ func TestSummaryIsBoundedAndCountsEveryRouter(t *testing.T) {
 func BenchmarkSummarizeNetwork(b *testing.B) {
 	snapshot, links := buildFleet(b, 3)
 	for b.Loop() {
-		SummarizeNetwork(snapshot, Presence{}, links)
+		SummarizeNetwork(newView(snapshot, fakeNetwork{links: links}))
 	}
 }

@@ -10,12 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
-
-func isFirstIdentity(id ids.Identity) bool { return id == 1 }
 
 // listScanners is in descending order, which makes every match displace another.
 func listScanners(count int) (scanners []proto.Message) {
@@ -28,15 +26,18 @@ func listScanners(count int) (scanners []proto.Message) {
 func TestSearch(t *testing.T) {
 	snapshot := buildSnapshot(t,
 		&apiv1.Identity{Id: 1, Name: "Dock-Scanner", Attributes: []string{"site-1"}}, &apiv1.Identity{Id: 1 << 20, Name: "printer", Attributes: []string{"dock"}},
-		&apiv1.Service{Name: "dock-api"}, &apiv1.Service{Name: "wms", Attributes: []string{"site-1"}}, &apiv1.Router{Name: "edge-dock"})
-	presence := Presence{Terminators: []*apiv1.TerminatorStatus{{Service: "wms", Online: true}}}
+		&apiv1.Service{Id: 1, Name: "dock-api"}, &apiv1.Service{Id: 2, Name: "wms", Attributes: []string{"site-1"}, Addresses: []string{"stock.example"}},
+		&apiv1.Router{Name: "edge-dock"}, newRouter(9, "gate", "east", false))
+	network := fakeNetwork{terminators: []routing.TerminatorStatus{{Service: 2, Host: 1 << 20, Online: true, Allowed: true}}}
 	for query, expected := range map[string][]string{
-		"DOCK":         {"printer[not enrolled]", "Dock-Scanner[blocked,not enrolled]", "dock-api[offline]", "edge-dock[not enrolled,offline]"},
+		"DOCK":         {"printer[not enrolled]", "Dock-Scanner[blocked,not enrolled]", "dock-api[never hosted]", "edge-dock[not enrolled]"},
+		"east":         {"gate[offline]"},
+		"stock.ex":     {"wms[]"},
 		" site-1 ann ": {"Dock-Scanner[blocked,not enrolled]"},
 		"wms":          {"wms[]"},
 		".*":           nil,
 	} {
-		response, err := Search(snapshot, presence, isFirstIdentity, query)
+		response, err := Search(newView(snapshot, network), query)
 		var actual []string
 		for _, group := range response.GetGroups() {
 			for _, match := range group.Matches {
@@ -50,7 +51,7 @@ func TestSearch(t *testing.T) {
 }
 
 func TestSearchCountsAllMatchesAndListsShortest(t *testing.T) {
-	response, err := Search(buildSnapshot(t, listScanners(500)...), Presence{}, isFirstIdentity, "scanner")
+	response, err := Search(newView(buildSnapshot(t, listScanners(500)...), fakeNetwork{}), "scanner")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +68,7 @@ func TestSearchCountsAllMatchesAndListsShortest(t *testing.T) {
 
 func TestSearchRefusesInvalidQuery(t *testing.T) {
 	for _, query := range []string{"", " ", strings.Repeat("a", maxQuerySize+1), strings.Repeat("a ", maxTermCount+1)} {
-		if _, err := Search(store.Empty(), Presence{}, isFirstIdentity, query); !errors.Is(err, apierror.InvalidArgument) {
+		if _, err := Search(newView(store.Empty(), fakeNetwork{}), query); !errors.Is(err, apierror.InvalidArgument) {
 			t.Errorf("query %q: error = %v, expected INVALID_ARGUMENT", query, err)
 		}
 	}
@@ -78,7 +79,7 @@ func BenchmarkSearch(b *testing.B) {
 	for _, query := range []string{"scanner-123456", "scanner", "handheld site-12", "absent"} {
 		b.Run(query, func(b *testing.B) {
 			for b.Loop() {
-				if _, err := Search(snapshot, Presence{}, isFirstIdentity, query); err != nil {
+				if _, err := Search(newView(snapshot, fakeNetwork{}), query); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Explanation is what Check says about the client's end of a dial. Terminators, paths and the lease
@@ -31,17 +32,20 @@ type Step struct {
 	Detail string
 }
 
-// Explain tells why the named identity may or may not dial the named service.
+// Explain tells why the named identity may or may not dial the named service. With no serviceName, Policy passes.
 func (s *State) Explain(identityName, serviceName string) Explanation {
 	identity, found := s.Snapshot.IdentityByName(identityName)
-	service := s.findService(serviceName)
+	var service ids.Service
+	if serviceName != "" {
+		service = s.findService(serviceName)
+	}
 	if !found {
 		return Explanation{Missing: &Step{Name: "identity", Detail: fmt.Sprintf("identity %.256q does not exist", identityName)}}
 	}
 	if service == absentService {
 		return Explanation{Missing: &Step{Name: "service", Detail: fmt.Sprintf("service %.256q does not exist", serviceName)}}
 	}
-	explanation := Explanation{Client: NewParty(&identity), Service: service, Policies: s.Snapshot.ListDialPolicies(identity.ID, service)}
+	explanation := Explanation{Client: NewParty(&identity), Service: service, Policies: s.Snapshot.ListGrantingPolicies(apiv1.Action_ACTION_DIAL, identity.ID, service)}
 	denial := s.Check(&Access{Client: explanation.Client})
 	explanation.Blocked = denial == ClientBlocked
 	condition := "is enrolled"
@@ -49,13 +53,13 @@ func (s *State) Explain(identityName, serviceName string) Explanation {
 	case identity.Blocked:
 		condition = "is blocked"
 	case denial == ClientBlocked:
-		condition = "has an emergency block that is not yet committed"
+		condition = "is blocked by an emergency block that is not yet committed"
 	case denial != NotDenied:
 		condition = "is not enrolled"
 	}
 	explanation.Identity = Step{Name: "identity", Passed: denial == NotDenied, Detail: fmt.Sprintf("identity %q %s", identityName, condition)}
 	explanation.Policy = Step{Name: "policy", Passed: true, Detail: "granted by dial policy " + strings.Join(explanation.Policies, ", ")}
-	if len(explanation.Policies) == 0 {
+	if len(explanation.Policies) == 0 && service != 0 {
 		explanation.Policy = Step{Name: "policy", Detail: s.Snapshot.DescribeMissingDialPolicy(identity.ID, service)}
 	}
 	for router := range s.Snapshot.Routers() {

@@ -32,6 +32,8 @@ type AuditEvent struct {
 	Count int
 	Index uint64
 	Err   error
+	// RefusedIdentity is set for a denied login that the configuration permits, so that the device's credentials are at fault.
+	RefusedIdentity ids.Identity
 }
 
 func (g *Gateway) emitAudit(event AuditEvent) {
@@ -54,5 +56,11 @@ func (g *Gateway) auditDecision(state *decision.State, kind operation, device *w
 	}
 	identity, _ := state.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
 	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
+	if err != nil && kind == operationLogin && identity.HasKey(device.GetPublicKey()) {
+		ingress := ids.Router(state.Snapshot.RouterByName(routerName).GetId())
+		if state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ingress}) {
+			event.RefusedIdentity = identity.ID
+		}
+	}
 	g.emitAudit(event)
 }

@@ -28,6 +28,7 @@ const (
 	// maxUnverifiedSize bounds what is decoded for a peer whose key is not committed.
 	maxUnverifiedSize = 4 << 10
 	maxAddressLength  = 512
+	maxVersionLength  = 64
 	// flushTimeout is how long a refused peer has to receive the reason.
 	flushTimeout = time.Second
 )
@@ -138,6 +139,9 @@ func (c *connection) acceptHello(secured *tls.Conn) (err error) {
 	if len(hello.Address) > maxAddressLength || !utf8.ValidString(hello.Address) {
 		return apierror.New(apierror.InvalidArgument, "the address is too long or not UTF-8: length=%d limit=%d", len(hello.Address), maxAddressLength)
 	}
+	if len(hello.Version) > maxVersionLength || !utf8.ValidString(hello.Version) {
+		return apierror.New(apierror.InvalidArgument, "the version is too long or not UTF-8: length=%d limit=%d", len(hello.Version), maxVersionLength)
+	}
 	state := g.authority.ReadState()
 	_, err = state.AuthenticateRouter(c.peer)
 	if err != nil && state.Status.Ready {
@@ -213,7 +217,7 @@ func (g *Gateway) unregister(conn *connection) {
 			router.conn = nil
 			router.disconnectedAt = clock.ReadProcessClock()
 			if g.observer != nil {
-				g.observer.ObserveDisconnect(conn.id)
+				g.observer.ObserveDisconnect(conn.id, router.disconnectedAt.Sub(conn.wire.LastReceived()))
 			}
 		}
 	}
@@ -249,6 +253,9 @@ func (c *connection) readMessages() error {
 			err = c.reporter.ReportLinks(body.Links)
 		case *wirev1.RouterMessage_Presence:
 			err = c.reporter.ReportPresence(body.Presence)
+			if c.gateway.observer != nil {
+				c.gateway.observer.ObserveTerminators(c.id, body.Presence)
+			}
 		case *wirev1.RouterMessage_Witness:
 			c.gateway.deliverWitnessReport(c, body.Witness)
 		default:

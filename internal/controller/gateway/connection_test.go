@@ -133,8 +133,8 @@ func TestViews(t *testing.T) {
 	if links := f.gateway.ListLinks(); len(links) != 5 || !links[0].Up {
 		t.Errorf("links = %+v, expected 5 that are up", links)
 	}
-	if explanation := f.gateway.ExplainRoute([]ids.Router{ingressID}, serviceID); explanation.Err != nil || len(explanation.Path) != 3 || explanation.OnlineCount != 1 {
-		t.Errorf("explanation = %+v", explanation)
+	if path, err := f.gateway.FindPath(ingressID, serviceID); err != nil || len(path) != 3 {
+		t.Errorf("path = %v, error = %v, expected 3 routers", path, err)
 	}
 	records := f.gateway.BuildRecordBatch(10).Puts
 	if len(records) != 1 || records[0].GetTerminatorRecord().HostId != hostID {
@@ -145,7 +145,8 @@ func TestViews(t *testing.T) {
 		t.Errorf("records = %v, expected none after the commit", records)
 	}
 	f.apply(newDeletion(apiv1.Kind_KIND_POLICY, "bind"))
-	f.expectError("explanation without a bind policy", f.gateway.ExplainRoute([]ids.Router{ingressID}, serviceID).Err, apierror.NoTerminator)
+	_, err := f.gateway.FindPath(ingressID, serviceID)
+	f.expectError("path without a bind policy", err, apierror.NoTerminator)
 }
 
 func TestRecordsOfOneHostAreBounded(t *testing.T) {

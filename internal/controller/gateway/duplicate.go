@@ -65,16 +65,24 @@ func (g *Gateway) findConnection(id ids.Router) *connection {
 	return router.conn
 }
 
-// ListWarnings names each router of which a duplicate was recently refused.
-func (g *Gateway) ListWarnings() (warnings []string) {
-	snapshot, now := g.store.Current(), clock.ReadProcessClock()
+// listDuplicates returns the address of each duplicate that was recently refused.
+func (g *Gateway) listDuplicates() map[ids.Router]string {
+	addresses, now := map[ids.Router]string{}, clock.ReadProcessClock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for id, known := range g.duplicates {
 		if now.Sub(known.refusedAt) < duplicateRetention {
-			warnings = append(warnings, fmt.Sprintf("router %q has a duplicate: a second process with the same key and address %q is refused; enroll it as a router of its own",
-				snapshot.Router(id).GetName(), known.address))
+			addresses[id] = known.address
 		}
+	}
+	return addresses
+}
+
+// ListWarnings names each router of which a duplicate was recently refused.
+func (g *Gateway) ListWarnings() (warnings []string) {
+	for id, address := range g.listDuplicates() {
+		warnings = append(warnings, fmt.Sprintf("router %q has a duplicate: a second process with the same key and address %q is refused; enroll it as a router of its own",
+			g.store.Current().Router(id).GetName(), address))
 	}
 	slices.Sort(warnings)
 	return warnings

@@ -48,8 +48,10 @@ type Observer interface {
 	// ObserveCircuits follows each report that the controller acknowledges. An ingress repeats one
 	// whose acknowledgment it missed, perhaps to another controller.
 	ObserveCircuits(router ids.Router, incarnation ids.Incarnation, report *wirev1.CircuitReport)
-	// ObserveDisconnect follows the end of a control connection that no newer one has replaced.
-	ObserveDisconnect(router ids.Router)
+	ObserveTerminators(router ids.Router, report *wirev1.PresenceReport)
+	// ObserveDisconnect follows the end of a control connection that no newer one has replaced,
+	// with the time since its last byte.
+	ObserveDisconnect(router ids.Router, silence time.Duration)
 }
 
 // Options configures a Gateway. Observer, Audit and Logger are optional.

@@ -7,16 +7,18 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
-	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
-// maxExplainedRouterCount bounds the ingresses from which ExplainRoute looks for a path.
-const maxExplainedRouterCount = 64
-
 // ListRouters returns the presence of each committed router, sorted by ID.
-func (g *Gateway) ListRouters() []routing.RouterStatus { return g.network.ListRouters() }
+func (g *Gateway) ListRouters() []routing.RouterStatus {
+	routers, duplicates := g.network.ListRouters(), g.listDuplicates()
+	for index := range routers {
+		routers[index].DuplicateAddress = duplicates[routers[index].ID]
+	}
+	return routers
+}
 
 // ListLinks returns the planned links and the reported ones.
 func (g *Gateway) ListLinks() []routing.LinkStatus {
@@ -49,48 +51,13 @@ func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
 	}
 }
 
-// RouteExplanation is the runtime half of the answer to "can this identity dial this service?".
-type RouteExplanation struct {
-	// OnlineCount counts the terminators that are alive and allowed.
-	OnlineCount int
-	// RouterCount is the number of live routers that the identity may use.
-	RouterCount int
-	// Path is an example from one of those routers. It is empty if Err is set.
-	Path []ids.Router
-	// Err is NO_TERMINATOR, NO_PATH, or UNAVAILABLE if RouterCount is 0.
-	Err error
-}
-
-// ExplainRoute looks for a path to service from routers. It checks neither the dial policy nor the lease.
-func (g *Gateway) ExplainRoute(routers []ids.Router, service ids.Service) RouteExplanation {
+// FindPath returns the best route of a dial through ingress, or NO_TERMINATOR or NO_PATH. It checks neither the dial policy nor the lease.
+func (g *Gateway) FindPath(ingress ids.Router, service ids.Service) (path []ids.Router, err error) {
 	state := g.authority.ReadState()
-	explanation := RouteExplanation{Err: apierror.New(apierror.Unavailable, "no router that the identity may use is online")}
-	for _, status := range g.network.ListTerminators(&state, service) {
-		if status.Online && status.Allowed {
-			explanation.OnlineCount++
-		}
-	}
-	usable := make(map[ids.Router]bool, len(routers))
-	for _, id := range routers {
-		usable[id] = true
-	}
-	for _, router := range g.network.ListRouters() {
-		if !router.Alive || !usable[router.ID] {
-			continue
-		}
-		if explanation.RouterCount++; explanation.Err == nil || explanation.RouterCount > maxExplainedRouterCount {
-			continue
-		}
-		explanation.Path, explanation.Err = g.findExamplePath(&state, router.ID, service)
-	}
-	return explanation
-}
-
-func (g *Gateway) findExamplePath(state *decision.State, ingress ids.Router, service ids.Service) (path []ids.Router, err error) {
 	if state.Snapshot.Service(service) == nil {
 		return nil, apierror.New(apierror.NoTerminator, "service_id=%d does not exist", service)
 	}
-	batch := g.network.NewTicketBatch(state, g.authority, ingress)
+	batch := g.network.NewTicketBatch(&state, g.authority, ingress)
 	offer, err := batch.BuildOffer(service, 0)
 	if err != nil {
 		return nil, err

@@ -14,18 +14,20 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/version"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Sources holds what a scrape reads. All are required.
 type Sources struct {
-	Store      *store.Store
 	Gateway    *gateway.Gateway
 	Audit      *audit.Log
 	ReadStatus func() *apiv1.ClusterStatus
+	ReadView   func() *diagnosis.View
 }
 
 // Registry holds one controller's metrics.
@@ -86,8 +88,15 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	e := emitter{output}
 	e.emitCluster(c.sources.ReadStatus())
 	e.emitGateway(c.sources.Gateway.Stats())
-	e.emitNetwork(c.sources.Store.Current(), c.sources.Gateway)
-	e.emit("audit_dropped_events_total", "Audit events that a subscriber or the audit file lost.", float64(c.sources.Audit.DropCount()), nil)
+	view := c.sources.ReadView()
+	e.emitConfiguration(view.Snapshot)
+	e.emitRouters(view)
+	e.emitServices(view.Snapshot, c.sources.Gateway)
+	e.emit("build_info", "1, with the controller's release.", 1, prometheus.Labels{"version": version.Number})
+	stats := c.sources.Audit.Stats()
+	e.emit("audit_dropped_events_total", "Audit events that a subscriber or the audit file lost.", float64(stats.DropCount), nil)
+	e.emit("access_log_dropped_events_total", "Events that the access log lacks, because a disk or a queue was full.", float64(stats.LostCount), nil)
+	e.emit("access_log_bytes", "Size of the access log.", float64(stats.StoredSize), nil)
 }
 
 type emitter struct{ output chan<- prometheus.Metric }
@@ -161,7 +170,7 @@ func (e emitter) emitGateway(stats gateway.Stats) {
 	}
 }
 
-func (e emitter) emitNetwork(snapshot *store.Snapshot, network *gateway.Gateway) {
+func (e emitter) emitConfiguration(snapshot *store.Snapshot) {
 	for number, name := range apiv1.Kind_name {
 		if kind := apiv1.Kind(number); kind != apiv1.Kind_KIND_UNSPECIFIED {
 			label := strings.ToLower(strings.TrimPrefix(name, "KIND_"))
@@ -172,20 +181,32 @@ func (e emitter) emitNetwork(snapshot *store.Snapshot, network *gateway.Gateway)
 		e.emit("oidc_unknown_key_refusals_total", "ID tokens of enrolled staff that no committed key verified, since a provider last changed.",
 			float64(snapshot.ReadKeyRefusals(provider.Name).Count), prometheus.Labels{"provider": provider.Name})
 	}
-	onlineRouters, upLinks := 0, 0
-	for _, router := range network.ListRouters() {
-		if router.Alive {
-			onlineRouters++
-		}
-	}
-	for _, link := range network.ListLinks() {
-		if link.Up {
-			upLinks++
-		}
-	}
-	e.emit("routers_online", "Routers that are connected or have a live link.", float64(onlineRouters), nil)
-	e.emit("links_up", "Links that are up.", float64(upLinks), nil)
+}
 
+func (e emitter) emitRouters(view *diagnosis.View) {
+	topology := view.Topology()
+	var connectionCount uint32
+	for id, router := range topology.Routers {
+		if router.Health == apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED {
+			continue
+		}
+		status := view.Routers[id]
+		connectionCount += status.DeviceCount
+		e.emitFlag("router_reachable", "1 if an enrolled router is online, and not cut off from the transit routers.",
+			status.Alive && router.Health != apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, prometheus.Labels{"router": router.Name, "region": router.Region})
+		if status.DuplicateAddress != "" {
+			e.emit("router_duplicate", "1 while a second process uses a router's key. Otherwise absent.", 1, prometheus.Labels{"router": router.Name})
+		}
+	}
+	outage, _ := view.DescribeOutage()
+	e.emitFlag("network_outage", "1 if no router is online, or no two routers have a path.", outage != "", nil)
+	e.emit("routers_online", "Routers that are connected or have a live link.", float64(topology.OnlineCount), nil)
+	e.emit("transit_routers_online", "Transit routers among routers_online.", float64(topology.OnlineTransitCount), nil)
+	e.emit("links_up", "Links that are up.", float64(topology.UpLinkCount), nil)
+	e.emit("device_connections", "Connections of devices to routers that are online.", float64(connectionCount), nil)
+}
+
+func (e emitter) emitServices(snapshot *store.Snapshot, network *gateway.Gateway) {
 	onlineTerminators := map[ids.Service]int{}
 	for _, terminator := range network.ListTerminators() {
 		if terminator.Online && terminator.Allowed {

@@ -45,6 +45,7 @@ type routerState struct {
 	transit     bool
 	draining    bool
 	address     string
+	version     string
 	incarnation ids.Incarnation
 	// reporter is nil while the router has no control connection.
 	reporter *Reporter
@@ -210,6 +211,7 @@ func (n *Network) Connect(id ids.Router, hello *wirev1.Hello, readLastHeard func
 		n.addressDigest.Add(hashAddress(router) - previous)
 		n.presenceVersion.Add(1)
 	}
+	router.version = hello.Version
 	router.reporter = &Reporter{network: n, router: router, readLastHeard: readLastHeard}
 	router.failure.linkLostAt = 0
 	router.failure.isSuspect = false

@@ -18,10 +18,14 @@ type RouterStatus struct {
 	// Alive means Connected, or that a neighbor reports a link to it.
 	Alive bool
 	// Address is the last one that the router announced.
-	Address      string
+	Address string
+	// Version is the release that it announced with Address.
+	Version      string
 	Incarnation  ids.Incarnation
 	CircuitCount uint32
 	DeviceCount  uint32
+	// DuplicateAddress is that of a second process with the router's key, which the gateway has recently refused.
+	DuplicateAddress string
 }
 
 // LinkStatus describes a link that is planned or reported. From is the end that dials a planned link.
@@ -54,7 +58,7 @@ func (n *Network) ListRouters() []RouterStatus {
 	for _, router := range n.routers {
 		status := RouterStatus{
 			ID: router.id, Connected: router.reporter != nil, Alive: router.reachability.Load().alive,
-			Address: router.address, Incarnation: router.incarnation,
+			Address: router.address, Version: router.version, Incarnation: router.incarnation,
 		}
 		if status.Alive {
 			status.CircuitCount, status.DeviceCount = router.circuitCount.Load(), router.deviceCount.Load()

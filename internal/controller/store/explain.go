@@ -9,11 +9,20 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// ListDialPolicies returns the sorted names of the dial policies that select both identity and service.
-func (s *Snapshot) ListDialPolicies(identity ids.Identity, service ids.Service) []string {
+// ListGrantingPolicies returns the sorted names of the dial or bind policies that select both
+// identity, which may be blocked, and service. It returns none for an absent service.
+func (s *Snapshot) ListGrantingPolicies(action apiv1.Action, identity ids.Identity, service ids.Service) []string {
 	subject := s.findEntity(apiv1.Kind_KIND_IDENTITY, uint32(identity))
 	target := s.findEntity(apiv1.Kind_KIND_SERVICE, uint32(service))
-	return s.listPolicyNames(s.rules.FindGrants(apiv1.Action_ACTION_DIAL, subject, target))
+	if target.ID == 0 || !s.rules.Allows(action, subject, target) {
+		return nil
+	}
+	return s.listPolicyNames(s.rules.FindGrants(action, subject, target))
+}
+
+// ListServicePolicies returns the sorted names of the dial or bind policies that select service.
+func (s *Snapshot) ListServicePolicies(action apiv1.Action, service ids.Service) []string {
+	return s.listPolicyNames(s.rules.FindRules(action, policy.TargetSide, s.findEntity(apiv1.Kind_KIND_SERVICE, uint32(service))))
 }
 
 // DescribeMissingDialPolicy names the dial policies that select only one of identity and service.

@@ -138,6 +138,8 @@ type ClusterStatus struct {
 	ClusterTimeMs int64 `protobuf:"varint,14,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// Cluster time minus the median wall clock of the reachable controllers. 0 if unknown.
 	ClusterTimeOffsetMs int64 `protobuf:"varint,20,opt,name=cluster_time_offset_ms,json=clusterTimeOffsetMs,proto3" json:"cluster_time_offset_ms,omitempty"`
+	// Set if a fault of routers or links keeps devices from connecting, whatever the lease allows.
+	Outage string `protobuf:"bytes,30,opt,name=outage,proto3" json:"outage,omitempty"`
 	// Those of warnings that concern an OIDC provider. Only a controller that has refused
 	// an ID token knows of its key, so the Go client gathers these from all that it reaches.
 	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
@@ -278,6 +280,13 @@ func (x *ClusterStatus) GetClusterTimeOffsetMs() int64 {
 		return x.ClusterTimeOffsetMs
 	}
 	return 0
+}
+
+func (x *ClusterStatus) GetOutage() string {
+	if x != nil {
+		return x.Outage
+	}
+	return ""
 }
 
 func (x *ClusterStatus) GetProviderWarnings() []string {
@@ -1067,7 +1076,7 @@ func (x *AuditBatch) GetSequence() uint64 {
 
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Cluster time, or 0 if unknown.
+	// Cluster time, or the controller's wall clock while that is unknown.
 	TimeMs     int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
 	// circuit, write, enrollment, login, denial, takeover, revocation, block, backup, recovery or dropped.
@@ -1664,7 +1673,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
-	"\x10GetStatusRequest\"\xd4\x04\n" +
+	"\x10GetStatusRequest\"\xec\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1684,7 +1693,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x0epending_blocks\x18\f \x03(\tR\rpendingBlocks\x12,\n" +
 	"\x12next_controller_id\x18\r \x01(\rR\x10nextControllerId\x12&\n" +
 	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\x123\n" +
-	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\x12+\n" +
+	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\x12\x16\n" +
+	"\x06outage\x18\x1e \x01(\tR\x06outage\x12+\n" +
 	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\"r\n" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +

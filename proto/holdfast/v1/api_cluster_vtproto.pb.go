@@ -76,6 +76,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.NextControllerId = m.NextControllerId
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.ClusterTimeOffsetMs = m.ClusterTimeOffsetMs
+	r.Outage = m.Outage
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberStatus, len(rhs))
 		for k, v := range rhs {
@@ -668,6 +669,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Outage != that.Outage {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1381,6 +1385,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Outage) > 0 {
+		i -= len(m.Outage)
+		copy(dAtA[i:], m.Outage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Outage)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.ProviderWarnings) > 0 {
 		for iNdEx := len(m.ProviderWarnings) - 1; iNdEx >= 0; iNdEx-- {
@@ -2801,6 +2814,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.Outage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3903,6 +3920,38 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ProviderWarnings = append(m.ProviderWarnings, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Outage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,221 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// explainer appends the steps of one explanation.
+type explainer struct {
+	*View
+	response *apiv1.ExplainResponse
+	identity store.Identity
+	device   presence.Device
+	// service is 0 if the request names none.
+	service ids.Service
+	// routers are those that the identity may use, and that are online.
+	routers []ids.Router
+}
+
+// Explain tells why the named identity can or cannot connect to the named service, which may be empty.
+func (v *View) Explain(identityName, serviceName string) *apiv1.ExplainResponse {
+	verdict := v.State.Explain(identityName, serviceName)
+	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Policies: verdict.Policies, Connectable: true}
+	e := &explainer{View: v, response: response, service: verdict.Service}
+	var exists bool
+	if e.identity, exists = v.Snapshot.IdentityByName(identityName); exists {
+		e.device = v.ReadDevice(&e.identity)
+		response.Device = v.describeDevice(identityName, &e.device)
+	}
+	if missing := verdict.Missing; missing != nil {
+		e.fail(missing.Name, "unknown_"+missing.Name, missing.Detail, "Check the spelling. The console's search finds a name by any part of it.")
+		return response
+	}
+	response.Allowed = !verdict.Blocked && verdict.Policy.Passed
+	e.checkConfiguration(&verdict)
+	if verdict.Blocked {
+		e.checkPresence()
+		return response
+	}
+	e.checkRouters(verdict.Routers)
+	e.checkPresence()
+	e.checkSession()
+	if e.service == 0 {
+		e.checkUplinks()
+	} else {
+		e.checkPath(e.checkHosts())
+	}
+	e.checkLease()
+	return response
+}
+
+func (e *explainer) pass(name, detail string) {
+	e.response.Steps = append(e.response.Steps, &apiv1.ExplainStep{Name: name, Passed: true, Detail: detail})
+}
+
+func (e *explainer) fail(name, cause, detail, nextStep string) {
+	e.response.Steps = append(e.response.Steps, &apiv1.ExplainStep{Name: name, Cause: cause, Detail: detail, NextStep: nextStep})
+	if e.response.Connectable {
+		e.response.Connectable = false
+		e.response.Cause = cause
+		e.response.NextStep = nextStep
+	}
+}
+
+func formatUnblockStep(name string) string {
+	return fmt.Sprintf("`holdfast audit --type block --subject %[1]s --no-follow` shows who blocked it. `holdfast unblock %[1]s` lifts the block, and needs quorum.", name)
+}
+
+func formatEnrollStep(name string) string {
+	return fmt.Sprintf("Create a token with `holdfast enrollment create --for %s`, which needs quorum, and enroll the device with it.", name)
+}
+
+func (e *explainer) checkConfiguration(verdict *decision.Explanation) {
+	switch detail := verdict.Identity.Detail; {
+	case verdict.Blocked && e.identity.BlockedMs != 0:
+		e.fail("identity", "blocked", detail+" since "+e.formatPastTime(e.identity.BlockedMs), formatUnblockStep(e.identity.Name))
+	case verdict.Blocked:
+		e.fail("identity", "blocked", detail, formatUnblockStep(e.identity.Name))
+	case !verdict.Identity.Passed:
+		e.fail("identity", "not_enrolled", detail, formatEnrollStep(e.identity.Name))
+	default:
+		e.pass("identity", detail)
+	}
+	switch {
+	case e.service == 0:
+	case verdict.Policy.Passed:
+		e.pass("policy", verdict.Policy.Detail)
+	default:
+		e.fail("policy", "no_policy", verdict.Policy.Detail,
+			"An admin can give the identity an attribute that one of the service's dial policies selects, or apply a new policy. That needs quorum.")
+	}
+}
+
+func (e *explainer) checkRouters(allowed []ids.Router) {
+	e.routers = slices.DeleteFunc(slices.Clone(allowed), func(router ids.Router) bool { return !e.isAlive(router) })
+	detail := fmt.Sprintf("use_router policies allow %s; online: %d", formatCount(len(allowed), "router"), len(e.routers))
+	switch {
+	case len(e.routers) > 0:
+		e.pass("router", detail)
+	case len(allowed) == 0:
+		e.fail("router", "no_router_policy", detail, "An admin can apply a use_router policy that selects the identity and a router. That needs quorum.")
+	case e.Topology().OnlineCount == 0:
+		e.fail("router", "network_down", e.describeOfflineRouters(allowed)+", and no other router is online", routersDownStep)
+	default:
+		e.fail("router", "site_cut_off", "its site is cut off: it may use no other router, and "+e.describeOfflineRouters(allowed), e.formatSiteStep(allowed))
+	}
+}
+
+// describeOfflineRouters returns "router a is offline since T".
+func (v *View) describeOfflineRouters(routers []ids.Router) string {
+	var seenMs int64
+	for _, router := range routers {
+		seenMs = max(seenMs, v.devices.ReadRouterSeenMs(router, v.nowMs))
+	}
+	if seenMs == 0 {
+		return v.formatRoutersAre(routers) + " offline"
+	}
+	return v.formatRoutersAre(routers) + " offline since " + v.formatPastTime(seenMs)
+}
+
+func (v *View) formatSiteStep(routers []ids.Router) string {
+	return fmt.Sprintf("Check the power and the uplink of %s. `holdfast get devices --router %s` lists the devices there.",
+		v.formatRouters(routers), v.Snapshot.FormatRouterName(routers[0]))
+}
+
+// isLostWithRouter reports whether device went offline together with its last router.
+func (v *View) isLostWithRouter(device *presence.Device) bool {
+	if device.IsOnline || len(device.Routers) == 0 {
+		return false
+	}
+	router := device.Routers[0]
+	// A router that shuts down may report its devices as gone first.
+	isSimultaneous := device.ObservedMs+protocol.HeartbeatInterval.Milliseconds() >= v.devices.ReadRouterSeenMs(router, v.nowMs)
+	return v.Snapshot.Router(router) != nil && !v.isAlive(router) && (device.IsStale || isSimultaneous)
+}
+
+func (v *View) describeAbsence(device *presence.Device) string {
+	switch startedAtMs := v.devices.StartedAtMs(); {
+	case device.LastSeenMs != 0:
+		return fmt.Sprintf("it was last seen %s at %s, from %s", v.formatPastTime(device.LastSeenMs), v.formatRouters(device.Routers), device.SourceAddress)
+	case startedAtMs != 0:
+		return "it has never connected to a router, in records that begin " + v.formatPastTime(startedAtMs)
+	}
+	return "no router has reported it"
+}
+
+func (e *explainer) checkPresence() {
+	device := &e.device
+	switch {
+	case device.IsOnline:
+		detail := fmt.Sprintf("online at %s, from %s", e.formatRouters(device.Routers), device.SourceAddress)
+		if device.Version != "" {
+			detail += ", with version " + device.Version
+		}
+		if device.IsStale {
+			detail += ", as last reported " + e.formatPastTime(device.LastSeenMs)
+		}
+		e.pass("presence", detail)
+	case e.isLostWithRouter(device):
+		e.fail("presence", "site_cut_off", "its site is cut off: it has reached no other router, and its "+e.describeOfflineRouters(device.Routers), e.formatSiteStep(device.Routers))
+	case device.HasOtherKey:
+		e.fail("presence", "offline", "the device is offline: "+e.describeAbsence(device)+"; a key that is no longer enrolled has connected since",
+			"The device still has its old identity file. "+formatEnrollStep(e.identity.Name))
+	default:
+		e.fail("presence", "offline", "the device is offline: "+e.describeAbsence(device),
+			"Check that the device is on, has a network, and runs its Holdfast program. That program's log names any other cause, such as an expired certificate.")
+	}
+}
+
+func (e *explainer) hasSession() bool { return e.device.IsOnline && e.device.SessionExpiryMs > e.nowMs }
+
+// checkSession adds no step for a device that is offline.
+func (e *explainer) checkSession() {
+	if !e.device.IsOnline {
+		return
+	}
+	lifetime := e.State.Limits().TokenLifetime()
+	refusal := e.devices.FindRefusal(e.identity.ID)
+	lastLoginMs := e.device.SessionExpiryMs - lifetime.Milliseconds()
+	isRefused := refusal.TimeMs > lastLoginMs && refusal.TimeMs != 0
+	refusalDetail := fmt.Sprintf("its login was refused %s: %s", e.formatPastTime(refusal.TimeMs), refusal.Message)
+	const staffStep = "The user can run `holdfast login --oidc` on the device."
+	switch remaining := (time.Duration(e.device.SessionExpiryMs-e.nowMs) * time.Millisecond).Round(time.Second); {
+	case e.hasSession() && isRefused:
+		e.pass("session", fmt.Sprintf("the session ends in %s, and may not be renewed: %s", remaining, refusalDetail))
+	case e.hasSession():
+		e.pass("session", fmt.Sprintf("the session is valid for %s", remaining))
+	case isRefused && e.identity.Staff != nil:
+		e.fail("session", "login_refused", refusalDetail, staffStep)
+	case isRefused:
+		e.fail("session", "login_refused", refusalDetail, "If that persists, enroll the device again. "+formatEnrollStep(e.identity.Name))
+	case e.identity.Staff != nil:
+		e.fail("session", "id_token", "it has no session, and as staff gets one only with an ID token that has not expired", staffStep)
+	default:
+		e.pass("session", "it has no session, and logs in at its next connect")
+	}
+}
+
+func (e *explainer) checkLease() {
+	operation, limit, noun := lease.Login, e.State.Limits().LoginLimit(), "logins"
+	if e.hasSession() && e.State.CheckLease(lease.Login) != nil {
+		operation, limit, noun = lease.Dial, e.State.Limits().ServeLimit(), "logins have stopped, and new circuits"
+	}
+	switch err := e.State.CheckLease(operation); {
+	case err != nil:
+		e.fail("lease", "lease_expired", err.Error(), "An admin must restore quorum: see `holdfast cluster status`.")
+	case e.State.Status.Quorum:
+		e.pass("lease", "the controller has quorum")
+	default:
+		e.pass("lease", fmt.Sprintf("no quorum: %s stop in %s", noun, (limit-e.State.Status.Age).Round(time.Second)))
+	}
+}

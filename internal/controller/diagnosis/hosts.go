@@ -1,0 +1,188 @@
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// hostKey names an identity's binds of a service, or a terminator that a router hosts.
+type hostKey struct {
+	service    ids.Service
+	identity   ids.Identity
+	terminator *apiv1.Terminator
+}
+
+type host struct {
+	hostKey
+	// routers are those through which it has ever been announced, and onlineRouters those that can reach it now.
+	routers, onlineRouters []ids.Router
+	// terminatorCount is the number of its rows in ListTerminators.
+	terminatorCount int
+	isDisabled      bool
+}
+
+func (h *host) isOnline() bool { return len(h.onlineRouters) > 0 && !h.isDisabled }
+
+func appendUnique(routers []ids.Router, router ids.Router) []ids.Router {
+	if slices.Contains(routers, router) {
+		return routers
+	}
+	return append(routers, router)
+}
+
+// listHosts returns the hosts that service has or has had.
+func (v *View) listHosts(service ids.Service) []*host {
+	if v.hosts == nil {
+		v.indexHosts()
+	}
+	return v.hosts[service]
+}
+
+func (v *View) indexHosts() {
+	v.hosts = map[ids.Service][]*host{}
+	byKey := map[hostKey]*host{}
+	addHost := func(key hostKey, router ids.Router) *host {
+		found := byKey[key]
+		if found == nil {
+			found = &host{hostKey: key, isDisabled: key.terminator.GetDisabled() || v.Snapshot.HostSettings(key.service, key.identity).GetDisabled()}
+			byKey[key] = found
+			v.hosts[key.service] = append(v.hosts[key.service], found)
+		}
+		found.routers = appendUnique(found.routers, router)
+		return found
+	}
+	for hosted := range v.Snapshot.Terminators() {
+		addHost(hostKey{service: ids.Service(hosted.ServiceId), terminator: hosted}, ids.Router(hosted.RouterId)).terminatorCount++
+	}
+	for record := range v.Snapshot.TerminatorRecords() {
+		addHost(hostKey{service: ids.Service(record.ServiceId), identity: ids.Identity(record.HostId)}, ids.Router(record.RouterId)).terminatorCount++
+	}
+	for _, announced := range v.network.ListTerminators() {
+		key := hostKey{service: announced.Service, identity: announced.Host}
+		if announced.Host == 0 {
+			key.terminator = v.Snapshot.Terminator(announced.Instance)
+		}
+		if !announced.Allowed || key.identity == 0 && key.terminator == nil {
+			continue
+		}
+		found := addHost(key, announced.Router)
+		if announced.Provisional {
+			found.terminatorCount++
+		}
+		if announced.Online {
+			found.onlineRouters = appendUnique(found.onlineRouters, announced.Router)
+		}
+	}
+	for _, uncommitted := range v.devices.ListHosts() {
+		if _, exists := v.Snapshot.Identity(uncommitted.Identity); exists {
+			addHost(hostKey{service: uncommitted.Service, identity: uncommitted.Identity}, uncommitted.Router)
+		}
+	}
+}
+
+// ReadServiceState says whether service has a host that takes new circuits.
+func (v *View) ReadServiceState(service ids.Service) apiv1.ServiceState {
+	switch hosts := v.listHosts(service); {
+	case len(hosts) == 0:
+		return apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED
+	case slices.ContainsFunc(hosts, (*host).isOnline):
+		return apiv1.ServiceState_SERVICE_STATE_ONLINE
+	}
+	return apiv1.ServiceState_SERVICE_STATE_OFFLINE
+}
+
+// HostCounts describes the hosts of one service.
+type HostCounts struct{ Total, Online, Terminators int }
+
+// CountHosts counts the hosts that service has or has had.
+func (v *View) CountHosts(service ids.Service) (counts HostCounts) {
+	for _, found := range v.listHosts(service) {
+		counts.Total++
+		counts.Terminators += found.terminatorCount
+		if found.isOnline() {
+			counts.Online++
+		}
+	}
+	return counts
+}
+
+// IsHostedThrough reports whether service is or was hosted through router.
+func (v *View) IsHostedThrough(service ids.Service, router ids.Router) bool {
+	return slices.ContainsFunc(v.listHosts(service), func(found *host) bool { return slices.Contains(found.routers, router) })
+}
+
+// DescribeHosts returns the first limit hosts of service: those that are offline first, then by name.
+func (v *View) DescribeHosts(service ids.Service, limit int) (described []*apiv1.ServiceHost) {
+	hosts := v.listHosts(service)
+	slices.SortFunc(hosts, func(a, b *host) int {
+		return cmp.Or(ordered.CompareBools(a.isOnline(), b.isOnline()), strings.Compare(v.formatHostName(a), v.formatHostName(b)))
+	})
+	for _, found := range hosts[:min(len(hosts), limit)] {
+		routers := found.routers
+		if found.isOnline() {
+			routers = found.onlineRouters
+		}
+		result := &apiv1.ServiceHost{Name: v.formatHostName(found), Routers: v.Snapshot.FormatRouterNames(routers), Online: found.isOnline()}
+		slices.Sort(result.Routers)
+		subject := "host " + result.Name
+		if found.terminator != nil {
+			result.Target = cmp.Or(found.terminator.Target, "forward")
+			subject = "terminator " + result.Name
+		}
+		condition, nextStep := v.judgeHost(found)
+		result.Detail = subject + " " + condition
+		result.NextStep = nextStep
+		described = append(described, result)
+	}
+	return described
+}
+
+func (v *View) formatHostName(found *host) string {
+	return cmp.Or(found.terminator.GetName(), v.Snapshot.FormatIdentityName(found.identity))
+}
+
+func (v *View) judgeHost(found *host) (condition, nextStep string) {
+	switch {
+	case found.isOnline() && v.Topology().areIsolated(found.onlineRouters):
+		return "is online, but " + v.formatRoutersAre(found.onlineRouters) + " cut off from the transit routers", ""
+	case found.isOnline():
+		return "is online through " + v.formatRouters(found.onlineRouters), ""
+	case found.isDisabled:
+		return "is disabled", "An admin can remove `disabled` from its Terminator or HostSettings."
+	case found.terminator == nil:
+		return v.judgeIdentityHost(found)
+	case !v.isAlive(found.routers[0]):
+		return "is unreachable: " + v.describeOfflineRouters(found.routers), v.formatSiteStep(found.routers)
+	}
+	return fmt.Sprintf("is down: its target %s does not answer %s", found.terminator.Target, v.formatRouters(found.routers)),
+		fmt.Sprintf("Check that the server at %s is on, and reachable from that router.", found.terminator.Target)
+}
+
+func (v *View) judgeIdentityHost(found *host) (condition, nextStep string) {
+	identity, _ := v.Snapshot.Identity(found.identity)
+	switch v.State.Check(&decision.Access{Host: decision.NewParty(&identity), Service: found.service}) {
+	case decision.HostBlocked:
+		return "is blocked", formatUnblockStep(identity.Name)
+	case decision.HostUnknown:
+		return "is not enrolled", formatEnrollStep(identity.Name)
+	case decision.BindForbidden:
+		return "has no bind policy for the service", "An admin can apply a bind policy that selects both."
+	default:
+	}
+	device := v.ReadDevice(&identity)
+	switch {
+	case device.IsOnline:
+		return fmt.Sprintf("is connected to %s, but has withdrawn the service", v.formatRouters(device.Routers)),
+			fmt.Sprintf("On %s, check that the server behind the service is up, and that the program which hosts it runs.", identity.Name)
+	case v.isLostWithRouter(&device):
+		return "is unreachable: " + v.describeOfflineRouters(device.Routers), v.formatSiteStep(device.Routers)
+	}
+	return "is down: " + v.describeAbsence(&device), fmt.Sprintf("Check that %s is on, and that the program which hosts the service runs.", identity.Name)
+}

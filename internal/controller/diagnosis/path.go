@@ -1,0 +1,104 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// maxIngressCount bounds the routers from which one explanation looks for a path.
+const maxIngressCount = 64
+
+// checkHosts returns its step.
+func (e *explainer) checkHosts() *apiv1.ExplainStep {
+	counts := e.CountHosts(e.service)
+	hosts := e.DescribeHosts(e.service, maxNamedCount)
+	details := []string{fmt.Sprintf("%d of %s online", counts.Online, formatCount(counts.Total, "host"))}
+	for _, described := range hosts {
+		details = append(details, described.Detail)
+	}
+	switch detail := strings.Join(details, "; "); {
+	case counts.Online > 0:
+		e.pass("terminator", detail)
+	case counts.Total == 0:
+		e.fail("terminator", "never_hosted", "no terminator is online, and the service has never had a host",
+			"Run `holdfast host` with an identity that a bind policy selects, or have an admin apply a Terminator.")
+	default:
+		e.fail("terminator", "host_down", "no terminator is online: "+strings.Join(details[1:], "; "), hosts[0].NextStep)
+	}
+	return e.response.Steps[len(e.response.Steps)-1]
+}
+
+// listIngresses returns the device's own routers. If it has none that it may use, it returns those that it could use.
+func (e *explainer) listIngresses() []ids.Router {
+	own := slices.DeleteFunc(slices.Clone(e.device.Routers), func(router ids.Router) bool { return !slices.Contains(e.routers, router) })
+	if len(own) > 0 {
+		return own
+	}
+	return e.routers[:min(len(e.routers), maxIngressCount)]
+}
+
+// checkPath adds no step if no router is usable, which checkRouters has reported.
+func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
+	ingresses := e.listIngresses()
+	if len(ingresses) == 0 {
+		return
+	}
+	if !hostStep.Passed {
+		e.fail("path", hostStep.Cause, "there is no host to route to", "")
+		return
+	}
+	var failure error
+	for _, ingress := range ingresses {
+		path, err := e.network.FindPath(ingress, e.service)
+		if err == nil {
+			e.pass("path", strings.Join(e.Snapshot.FormatRouterNames(path), " > "))
+			return
+		}
+		failure = err
+	}
+	if e.failIfCutOff(ingresses) {
+		return
+	}
+	var egresses []ids.Router
+	for _, found := range e.listHosts(e.service) {
+		for _, router := range found.onlineRouters {
+			egresses = appendUnique(egresses, router)
+		}
+	}
+	switch topology := e.Topology(); {
+	case topology.areIsolated(egresses):
+		e.fail("path", "no_path", "the host's site is cut off: "+e.describeIsolation(egresses), e.formatSiteStep(egresses))
+	case topology.TransitCount == 0:
+		e.fail("path", "no_path", failure.Error(), "An admin can add a transit router. Without one, routers have no links.")
+	default:
+		e.fail("path", "no_path", failure.Error(), "`holdfast get links` shows the links that are down.")
+	}
+}
+
+// checkUplinks is checkPath for no particular service.
+func (e *explainer) checkUplinks() {
+	if ingresses := e.listIngresses(); len(ingresses) > 0 && !e.failIfCutOff(ingresses) {
+		e.pass("path", e.formatRoutersAre(ingresses)+" not cut off")
+	}
+}
+
+func (e *explainer) describeIsolation(routers []ids.Router) string {
+	return e.formatRoutersAre(routers) + " online, with no path to the transit routers"
+}
+
+// failIfCutOff adds a failed step if ingresses reach only their own hosts.
+func (e *explainer) failIfCutOff(ingresses []ids.Router) bool {
+	switch outage, nextStep := e.DescribeOutage(); {
+	case e.Topology().OnlineTransitCount > 0 && e.Topology().areIsolated(ingresses):
+		e.fail("path", "site_cut_off", "its site is cut off: "+e.describeIsolation(ingresses), e.formatSiteStep(ingresses))
+	case outage != "":
+		e.fail("path", "network_down", outage, nextStep)
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,228 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	routersDownStep = "Start the routers. If they run, check the network between them and the controllers."
+	transitDownStep = "Start a transit router, or restore the links to one: see `holdfast get routers` and `holdfast get links`."
+)
+
+// Topology is the health of every router.
+type Topology struct {
+	Routers map[ids.Router]*apiv1.RouterSummary
+	Links   []routing.LinkStatus
+	// The counts are of enrolled routers.
+	RouterCount, OnlineCount, TransitCount, OnlineTransitCount int
+	// Offline and Isolated are in name order.
+	Offline, Isolated []ids.Router
+	UpLinkCount       int
+}
+
+// Topology returns the same value at each call.
+func (v *View) Topology() *Topology {
+	if v.topology != nil {
+		return v.topology
+	}
+	t := &Topology{Routers: map[ids.Router]*apiv1.RouterSummary{}}
+	v.topology = t
+	for router := range v.Snapshot.Routers() {
+		id := ids.Router(router.Id)
+		t.Routers[id] = &apiv1.RouterSummary{
+			Name: router.Name, Region: router.Region, Transit: router.Transit, Draining: router.GetDraining(),
+			LastSeenMs: v.devices.ReadRouterSeenMs(id, v.nowMs),
+		}
+		if router.Transit && len(router.PublicKey) > 0 {
+			t.TransitCount++
+		}
+	}
+	t.Links = slices.DeleteFunc(v.network.ListLinks(), func(link routing.LinkStatus) bool { return t.Routers[link.From] == nil || t.Routers[link.To] == nil })
+	neighbors := map[ids.Router][]ids.Router{}
+	for _, link := range t.Links {
+		countUplink(t.Routers[link.From], t.Routers[link.To], link.Up)
+		countUplink(t.Routers[link.To], t.Routers[link.From], link.Up)
+		if link.Up {
+			t.UpLinkCount++
+			neighbors[link.From] = append(neighbors[link.From], link.To)
+			neighbors[link.To] = append(neighbors[link.To], link.From)
+		}
+	}
+	core := v.findLargestGroup(neighbors)
+	for router := range v.Snapshot.Routers() {
+		t.judgeRouter(router, v.isAlive(ids.Router(router.Id)), core)
+	}
+	return t
+}
+
+// countUplink ignores a link to an edge router, so that one site's outage does
+// not mark its transit routers as degraded.
+func countUplink(router, peer *apiv1.RouterSummary, isUp bool) {
+	if !peer.Transit {
+		return
+	}
+	router.LinkCount++
+	if isUp {
+		router.UpLinkCount++
+	}
+}
+
+// findLargestGroup returns the greatest set of routers that linked transit routers join. An edge router forwards nothing.
+func (v *View) findLargestGroup(neighbors map[ids.Router][]ids.Router) (largest map[ids.Router]bool) {
+	isVisited := map[ids.Router]bool{}
+	for router := range v.Snapshot.Routers() {
+		start := ids.Router(router.Id)
+		if !router.Transit || !v.isAlive(start) || isVisited[start] {
+			continue
+		}
+		group := map[ids.Router]bool{start: true}
+		for queue := []ids.Router{start}; len(queue) > 0; queue = queue[1:] {
+			isVisited[queue[0]] = true
+			for _, neighbor := range neighbors[queue[0]] {
+				if !group[neighbor] && v.topology.Routers[neighbor].Transit {
+					queue = append(queue, neighbor)
+				}
+				group[neighbor] = true
+			}
+		}
+		if len(group) > len(largest) {
+			largest = group
+		}
+	}
+	return largest
+}
+
+func (t *Topology) judgeRouter(router *apiv1.Router, isAlive bool, core map[ids.Router]bool) {
+	id := ids.Router(router.Id)
+	summary := t.Routers[id]
+	if len(router.PublicKey) == 0 {
+		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED
+		return
+	}
+	t.RouterCount++
+	switch {
+	case !isAlive:
+		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE
+		t.Offline = append(t.Offline, id)
+		return
+	// Without transit routers, no link is expected.
+	case t.TransitCount > 0 && !core[id]:
+		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
+		t.Isolated = append(t.Isolated, id)
+	case summary.UpLinkCount < summary.LinkCount:
+		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED
+	default:
+		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_ONLINE
+	}
+	t.OnlineCount++
+	if router.Transit {
+		t.OnlineTransitCount++
+	}
+}
+
+func (t *Topology) isIsolated(router ids.Router) bool {
+	return t.Routers[router].GetHealth() == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
+}
+
+// areIsolated is false for no routers.
+func (t *Topology) areIsolated(routers []ids.Router) bool {
+	return len(routers) > 0 && !slices.ContainsFunc(routers, func(router ids.Router) bool { return !t.isIsolated(router) })
+}
+
+// DescribeOutage returns empty strings unless a fault keeps all routers from reaching each other.
+func (v *View) DescribeOutage() (summary, nextStep string) {
+	switch t := v.Topology(); {
+	case t.RouterCount > 0 && t.OnlineCount == 0:
+		return fmt.Sprintf("no router is online, as controller %s sees it: devices cannot connect", v.controller), routersDownStep
+	case t.TransitCount > 0 && t.OnlineTransitCount == 0:
+		return "no transit router is online: a device reaches only the services at its own router", transitDownStep
+	case t.TransitCount > 0 && t.OnlineCount > 1 && t.UpLinkCount == 0:
+		return "no link between routers is up: a device reaches only the services at its own router", transitDownStep
+	}
+	return "", ""
+}
+
+// CountDevices sets each router's AffectedDeviceCount. It scans all identities.
+func (v *View) CountDevices() (onlineCount, affectedCount uint32) {
+	t, isAlive := v.Topology(), v.isAlive
+	var device presence.Device
+	for identity := range v.Snapshot.Identities() {
+		v.devices.ReadDevice(&device, &identity, v.nowMs, isAlive)
+		isAffected := device.IsStale && t.Routers[device.Routers[0]] != nil
+		if device.IsOnline {
+			onlineCount++
+			isAffected = len(t.Isolated) > 0 && t.areIsolated(device.Routers)
+		}
+		if isAffected {
+			affectedCount++
+			for _, router := range device.Routers {
+				t.Routers[router].AffectedDeviceCount++
+			}
+		}
+	}
+	return onlineCount, affectedCount
+}
+
+// SummarizeConnectivity calls CountDevices.
+func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
+	t := v.Topology()
+	summary := &apiv1.Connectivity{
+		RouterCount: uint32(t.RouterCount), OnlineRouterCount: uint32(t.OnlineCount), IsolatedRouterCount: uint32(len(t.Isolated)),
+		TransitCount: uint32(t.TransitCount), OnlineTransitCount: uint32(t.OnlineTransitCount),
+	}
+	summary.OnlineDeviceCount, summary.AffectedDeviceCount = v.CountDevices()
+	outage, nextStep := v.DescribeOutage()
+	hasOfflineEdge := len(t.Offline) > t.TransitCount-t.OnlineTransitCount
+	switch {
+	case t.RouterCount == 0:
+		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_NO_ROUTERS
+		summary.Summary = "No router has enrolled, so devices cannot connect."
+		summary.NextStep = "Enroll a router and start it."
+	case outage != "":
+		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_DOWN
+		summary.Summary = formatSentence(outage)
+		summary.NextStep = nextStep
+	case hasOfflineEdge || len(t.Isolated) > 0 || summary.AffectedDeviceCount > 0:
+		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_PARTIAL
+		summary.Summary = formatSentence(v.DescribeRouterFaults() + ", which affects " + formatCount(int(summary.AffectedDeviceCount), "device"))
+		summary.NextStep = "Check the power and the uplink at those sites. `holdfast get devices --router NAME` lists a router's devices."
+	default:
+		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_WORKING
+	}
+	return summary
+}
+
+// DescribeRouterFaults names the routers that are offline or isolated, or returns "".
+func (v *View) DescribeRouterFaults() string {
+	t := v.Topology()
+	var faults []string
+	for _, group := range []struct {
+		routers   []ids.Router
+		condition string
+	}{{t.Offline, "offline"}, {t.Isolated, "cut off from the transit routers"}} {
+		if len(group.routers) > 0 {
+			faults = append(faults, v.formatRoutersAre(group.routers)+" "+group.condition)
+		}
+	}
+	return strings.Join(faults, ", and ")
+}
+
+// formatRoutersAre returns "router a is" or "routers a, b are".
+func (v *View) formatRoutersAre(routers []ids.Router) string {
+	if len(routers) == 1 {
+		return v.formatRouters(routers) + " is"
+	}
+	return v.formatRouters(routers) + " are"
+}
+
+// formatSentence requires text to start with a word in lower case.
+func formatSentence(text string) string {
+	return strings.ToUpper(text[:1]) + text[1:] + "."
+}

@@ -1,0 +1,171 @@
+package presence
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+	"unique"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+const (
+	formatVersion = 1
+	// The time between saves is saveCostFactor times the duration of the last one, within these bounds.
+	minSaveInterval = 10 * time.Second
+	maxSaveInterval = 5 * time.Minute
+	saveCostFactor  = 1000
+	// pageLength is the number of identities that a save copies under one hold of the mutex.
+	pageLength = 1024
+)
+
+// fileHeader is the first value of a gob stream in one zstd frame. Slices of savedAttachment follow.
+type fileHeader struct {
+	Version     int
+	ClusterID   string
+	StartedAtMs int64
+	// RouterSeenMs holds when each router was last heard.
+	RouterSeenMs map[ids.Router]int64
+}
+
+type savedAttachment struct {
+	Identity                                ids.Identity
+	Router                                  ids.Router
+	KeyPrefix                               uint64
+	SourceAddress, Version                  string
+	SessionExpiryMs, LastSeenMs, ObservedMs int64
+	IsHeld                                  bool
+}
+
+// File keeps a Table across restarts. Its loss costs only the last-seen times of devices that are offline.
+type File struct {
+	Path      string
+	ClusterID string
+	Logger    *slog.Logger
+}
+
+// Load must precede every report. It logs a file that it cannot read.
+func (t *Table) Load(file File) {
+	content, err := os.ReadFile(file.Path)
+	if err == nil {
+		err = t.decode(content, file.ClusterID)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		file.Logger.Warn("cannot read when devices were last seen", "path", file.Path, "error", err)
+	}
+}
+
+func (t *Table) decode(content []byte, clusterID string) error {
+	// The checksum is at the end, so nothing is applied before all is decompressed.
+	decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+	defer decompressor.Close()
+	content, err := decompressor.DecodeAll(content, nil)
+	if err != nil {
+		return err
+	}
+	decoder := gob.NewDecoder(bytes.NewReader(content))
+	var header fileHeader
+	if err := decoder.Decode(&header); err != nil {
+		return err
+	}
+	if header.Version != formatVersion || header.ClusterID != clusterID {
+		return fmt.Errorf("the file has version=%d cluster_id=%q, expected version=%d cluster_id=%q", header.Version, header.ClusterID, formatVersion, clusterID)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startedAtMs = header.StartedAtMs
+	for router, seenMs := range header.RouterSeenMs {
+		t.feeds[router] = &feed{router: router, endedAtMs: seenMs}
+	}
+	for {
+		var page []savedAttachment
+		if err := decoder.Decode(&page); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, saved := range page {
+			if t.feeds[saved.Router] == nil {
+				t.feeds[saved.Router] = &feed{router: saved.Router, endedAtMs: saved.ObservedMs}
+			}
+			t.putAttachment(saved.Identity, saved.ObservedMs, attachment{
+				feed: t.feeds[saved.Router], keyPrefix: saved.KeyPrefix, isOnline: saved.IsHeld, reportedAtMs: saved.ObservedMs,
+				sourceAddress: saved.SourceAddress, version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs,
+			})
+		}
+	}
+}
+
+// Run saves the table after changes, and once more when ctx ends.
+func (t *Table) Run(ctx context.Context, file File) {
+	for interval := minSaveInterval; ctx.Err() == nil; {
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+		t.deleteExpired()
+		startedAt := time.Now()
+		if err := t.save(file); err != nil {
+			file.Logger.Warn("cannot save when devices were last seen", "path", file.Path, "error", err)
+			interval = maxSaveInterval
+			continue
+		}
+		interval = min(max(saveCostFactor*time.Since(startedAt), minSaveInterval), maxSaveInterval)
+	}
+}
+
+func (t *Table) save(file File) error {
+	nowMs := t.readTimeMs()
+	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
+	t.mutex.Lock()
+	isChanged, identityCount := t.isChanged, len(t.devices)
+	t.isChanged = false
+	header.StartedAtMs = t.startedAtMs
+	for router, current := range t.feeds {
+		header.RouterSeenMs[router] = cmp.Or(current.endedAtMs, nowMs)
+	}
+	t.mutex.Unlock()
+	if !isChanged {
+		return nil
+	}
+	var content bytes.Buffer
+	compressor, _ := zstd.NewWriter(&content, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	encoder := gob.NewEncoder(compressor)
+	err := encoder.Encode(header)
+	var page []savedAttachment
+	for start := 0; start < identityCount && err == nil; start += pageLength {
+		page = t.appendSaved(page[:0], start, min(start+pageLength, identityCount), nowMs)
+		err = encoder.Encode(page)
+	}
+	if err := errors.Join(err, compressor.Close()); err != nil {
+		return err
+	}
+	return atomicfile.Write(file.Path, content.Bytes(), atomicfile.Private)
+}
+
+func (t *Table) appendSaved(page []savedAttachment, start, end int, nowMs int64) []savedAttachment {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for id := start; id < end; id++ {
+		for _, found := range t.devices[id] {
+			lastSeenMs, observedMs := found.readTimes(nowMs)
+			page = append(page, savedAttachment{
+				Identity: ids.Identity(id), Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
+				SourceAddress: found.sourceAddress, Version: found.version.Value(),
+				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs,
+			})
+		}
+	}
+	return page
+}

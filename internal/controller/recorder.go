@@ -1,0 +1,128 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
+	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// Names in the data directory.
+const (
+	accessLogName = "access-log"
+	presenceName  = "presence"
+)
+
+// recorder is the gateway.Observer that feeds presence and the audit log.
+type recorder struct {
+	store   *store.Store
+	audit   *audit.Log
+	devices *presence.Table
+}
+
+func (c *Controller) startRecorder() error {
+	config, logger := c.options.Config, c.options.Logger
+	log := audit.New(c.options.Credentials.Name, c.node.Lease().Status)
+	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs)}
+	maxSize, err := config.ParseAccessLogSize()
+	if err != nil {
+		return fmt.Errorf("access_log_size: %w", err)
+	}
+	if maxSize > 0 {
+		directory := filepath.Join(config.DataDirectory, accessLogName)
+		if err := log.OpenStores(accesslog.Options{FS: c.options.FS, Directory: directory, MaxSize: maxSize, Logger: logger}); err != nil {
+			return fmt.Errorf("open the access log: %w", err)
+		}
+	}
+	file := presence.File{Path: filepath.Join(config.DataDirectory, presenceName), ClusterID: c.options.Credentials.ClusterID, Logger: logger}
+	c.recorder.devices.Load(file)
+	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) })
+	return nil
+}
+
+func (c *Controller) startAuditFile() error {
+	if c.options.Config.AuditFile == "" {
+		return nil
+	}
+	file, err := os.OpenFile(c.options.Config.AuditFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return fmt.Errorf("open audit_file: %w", err)
+	}
+	subscription, err := c.recorder.audit.Subscribe(nil)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	c.startDiskWorkers(func(ctx context.Context) {
+		defer file.Close()
+		subscription.WriteLines(ctx, file, c.options.Logger)
+	})
+	return nil
+}
+
+// startDiskWorkers ends their context after everything that starts later has closed, so that they
+// receive its last events. A stalled disk delays Close by at most handoverTimeout.
+func (c *Controller) startDiskWorkers(workers ...func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{}, len(workers))
+	for _, run := range workers {
+		go func() {
+			run(ctx)
+			ended <- struct{}{}
+		}()
+	}
+	c.closers = append(c.closers, func() {
+		cancel()
+		timeout := time.After(handoverTimeout)
+		for range workers {
+			select {
+			case <-ended:
+			case <-timeout:
+				return
+			}
+		}
+	})
+}
+
+// ObserveDevices implements gateway.Observer, as do the next three methods.
+func (r *recorder) ObserveDevices(router ids.Router, report *wirev1.DeviceReport) {
+	r.devices.ApplyReport(r.store.Current(), router, report)
+}
+
+func (r *recorder) ObserveCircuits(router ids.Router, incarnation ids.Incarnation, report *wirev1.CircuitReport) {
+	r.audit.RecordCircuits(r.store.Current(), router, incarnation, report)
+}
+
+func (r *recorder) ObserveTerminators(router ids.Router, report *wirev1.PresenceReport) {
+	r.devices.RecordHosts(r.store.Current(), router, report)
+}
+
+func (r *recorder) ObserveDisconnect(router ids.Router, silence time.Duration) {
+	r.devices.EndFeed(router, silence.Milliseconds())
+}
+
+func (r *recorder) recordEvent(event gateway.AuditEvent) {
+	if event.RefusedIdentity != 0 {
+		r.devices.RecordRefusal(event.RefusedIdentity, apierror.ToProto(event.Err).Message)
+	}
+	detail := event.Operation
+	if event.Identity != "" && event.Router != "" {
+		detail += " through " + event.Router
+	}
+	r.audit.Record(&apiv1.AuditEvent{
+		Type: event.Kind, Actor: cmp.Or(event.Identity, event.Router), Target: event.Service, Detail: detail, Index: event.Index, Count: uint64(event.Count),
+		Identity: event.Identity, Service: event.Service, Router: event.Router,
+	}, event.Err)
+}
