@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,8 +16,10 @@ import (
 	"golang.org/x/term"
 
 	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -40,11 +43,16 @@ func (a *application) newAuditCommand() *cobra.Command {
 			filter.Types = slices.Compact(slices.Sorted(slices.Values(filter.Types)))
 			switch {
 			case flags.Changed("since") && filter.SinceMs <= 0:
-				return newUsageError("--since=%s, expected at least 1ms", since)
+				return fmt.Errorf("--since=%s, expected at least 1ms", since)
 			case flags.Changed("subject") && filter.Subject == "":
-				return newUsageError("--subject is empty")
+				return errors.New("--subject is empty")
+			case isFinite && slices.Equal(filter.Types, []string{gateway.AuditLogin}):
+				return errors.New("logins are not stored: omit --no-follow to see new ones, or run `holdfast explain IDENTITY` to see a device's session")
 			}
-			return audit.CheckFilter(&filter)
+			if err := audit.CheckFilter(&filter); err != nil {
+				return errors.New(apierror.ToProto(err).Message)
+			}
+			return nil
 		},
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			request := &apiv1.ReadAuditRequest{Filter: &filter, Stored: isFinite || since != 0 || filter.Limit != 0, Follow: !isFinite}

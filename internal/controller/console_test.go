@@ -75,8 +75,8 @@ func TestConsoleFollowsLeaseTableWithoutQuorum(t *testing.T) {
 	c.loseQuorum(0, 1)
 
 	network := must(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
-	if network.Controller != "c3" || network.Regions[0].OnlineEdgeCount != 1 || network.OfflineServiceCount != 1 {
-		t.Errorf("network = %v, expected c3 to report one online edge router and one offline service", network)
+	if network.Controller != "c3" || network.Regions[0].OnlineEdgeCount != 1 || network.UnhostedServiceCount != 1 {
+		t.Errorf("network = %v, expected c3 to report one online edge router and one service that was never hosted", network)
 	}
 	search := &apiv1.SearchRequest{Query: "echo"}
 	if groups := must(c.admin.Search(t.Context(), search)).Groups; groups[1].MatchCount != 1 {

@@ -78,7 +78,7 @@ func listFailedSteps(explanation *apiv1.ExplainResponse) (names []string) {
 	return names
 }
 
-func TestExplainCountsOfflineTerminators(t *testing.T) {
+func TestExplainNamesOfflineHosts(t *testing.T) {
 	c, ctx := startCluster(t, 1), t.Context()
 	c.startNetwork()
 	c.enroll(&apiv1.Identity{Name: "scanner"})
@@ -92,10 +92,9 @@ func TestExplainCountsOfflineTerminators(t *testing.T) {
 	}
 	waitUntil(t, "the terminator is offline", func() bool { return !findTerminator(t, c.admin).GetOnline() })
 	const expected = "no terminator is online: host host is connected to router edge, but has withdrawn the service"
-	steps := must(c.admin.Explain(ctx, "scanner", "echo")).Steps
-	if !slices.ContainsFunc(steps, func(step *apiv1.ExplainStep) bool { return step.Detail == expected && !step.Passed }) {
-		t.Errorf("steps = %v, expected a failed step with %q", steps, expected)
-	}
+	waitUntil(t, "explain says: "+expected, func() bool {
+		return slices.ContainsFunc(must(c.admin.Explain(ctx, "scanner", "echo")).Steps, func(step *apiv1.ExplainStep) bool { return step.Detail == expected && !step.Passed })
+	})
 }
 
 func TestRuntimeStateWithoutQuorum(t *testing.T) {

@@ -117,6 +117,9 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 	if event.RefusedIdentity != 0 {
 		r.devices.RecordRefusal(event.RefusedIdentity, apierror.ToProto(event.Err).Message)
 	}
+	if !r.audit.HasReceiver(event.Kind) {
+		return
+	}
 	detail := event.Operation
 	if event.Identity != "" && event.Router != "" {
 		detail += " through " + event.Router

@@ -44,6 +44,7 @@ type Log struct {
 	readStatus func() lease.Status
 	// dropCount sums the events that subscribers have lost, and lostCount those that the access log lacks.
 	dropCount, lostCount atomic.Uint64
+	subscriberCount      atomic.Int32
 	// accessWriter and changeWriter are nil unless OpenStores has succeeded.
 	accessWriter, changeWriter *writer
 
@@ -83,11 +84,23 @@ func (l *Log) Record(event *apiv1.AuditEvent, outcome error) {
 	for _, text := range []*string{&event.Actor, &event.Target, &event.Detail, &event.Service} {
 		*text = sanitizeText(*text)
 	}
-	destination := l.accessWriter
-	if slices.Contains(changeTypes, event.Type) {
-		destination = l.changeWriter
+	l.publish(accesslog.AppendRecord(nil, event), l.selectWriter(event.Type))
+}
+
+// selectWriter returns nil if events of eventType are not stored. Logins are not, so that they cause no disk write.
+func (l *Log) selectWriter(eventType string) *writer {
+	switch {
+	case eventType == gateway.AuditLogin:
+		return nil
+	case slices.Contains(changeTypes, eventType):
+		return l.changeWriter
 	}
-	l.publish(accesslog.AppendRecord(nil, event), destination)
+	return l.accessWriter
+}
+
+// HasReceiver lets a frequent caller skip building an event of eventType.
+func (l *Log) HasReceiver(eventType string) bool {
+	return l.selectWriter(eventType) != nil || l.subscriberCount.Load() > 0
 }
 
 func sanitizeText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,7 +139,7 @@ func (l *Log) awaitWriters(ctx context.Context) bool {
 func CheckFilter(filter *apiv1.AuditFilter) error {
 	for _, name := range filter.GetTypes() {
 		if !slices.Contains(Types, name) {
-			return apierror.New(apierror.InvalidArgument, "type=%.64q is unknown, expected one of %v", name, Types)
+			return apierror.New(apierror.InvalidArgument, "type=%.64q is unknown, expected one of: %s", name, strings.Join(Types, ", "))
 		}
 	}
 	if filter.GetSinceMs() < 0 || filter.GetLimit() > maxLimit || len(filter.GetTypes()) > len(Types) {
@@ -193,9 +194,7 @@ func (q *Query) FindDeletion() (untilMs int64) {
 // listStores omits a store that holds none of the query's types.
 func (q *Query) listStores() (stores []*accesslog.Store) {
 	for _, w := range q.log.listWriters() {
-		holdsType := func(name string) bool {
-			return name == TypeDropped || slices.Contains(changeTypes, name) == (w == q.log.changeWriter)
-		}
+		holdsType := func(name string) bool { return name == TypeDropped || q.log.selectWriter(name) == w }
 		if len(q.filter.Types) == 0 || slices.ContainsFunc(q.filter.Types, holdsType) {
 			stores = append(stores, w.store)
 		}

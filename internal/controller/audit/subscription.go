@@ -36,6 +36,7 @@ func (l *Log) Subscribe(filter *apiv1.AuditFilter) (*Subscription, error) {
 		queue: newQueue(subscriptionCapacity), sequence: l.sequence,
 	}
 	l.subscriptions = append(l.subscriptions, subscription)
+	l.subscriberCount.Store(int32(len(l.subscriptions)))
 	return subscription, nil
 }
 
@@ -80,6 +81,7 @@ func (s *Subscription) Close() {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	s.log.subscriptions = slices.DeleteFunc(s.log.subscriptions, func(other *Subscription) bool { return other == s })
+	s.log.subscriberCount.Store(int32(len(s.log.subscriptions)))
 }
 
 func (l *Log) encodeDropped(count uint64, detail string) accesslog.Record {
