@@ -29,9 +29,11 @@ func TestExplainAndBlockWithoutQuorum(t *testing.T) {
 	lost, survivors := c.Controllers[:3], c.Controllers[3:]
 	killNodes(lost...)
 
-	if explanation := decodeOutput[explainDocument](c.runAsAdmin("explain", "scanner", "wms")); !explanation.Connectable || !slices.Equal(explanation.Policies, []string{"scanners-dial-warehouse"}) {
-		t.Errorf("explanation = %+v, expected connectable through scanners-dial-warehouse", explanation)
-	}
+	waitUntil(t, convergenceTimeout, "the scanner's presence is reported", func() error {
+		explanation := decodeOutput[explainDocument](c.runAsAdmin("explain", "scanner", "wms"))
+		return checkCondition(explanation.Connectable && slices.Equal(explanation.Policies, []string{"scanners-dial-warehouse"}),
+			"explanation = %+v, expected connectable through scanners-dial-warehouse", explanation)
+	})
 	if explanation := decodeOutput[explainDocument](c.runAsAdmin("explain", "visitor", "wms")); explanation.Allowed {
 		t.Errorf("explanation for visitor = %+v, expected a denial", explanation)
 	}

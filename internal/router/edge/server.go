@@ -29,6 +29,8 @@ const (
 	requestRate        = 1000
 	requestBurst       = 2 * egress.MaxBindCount
 	maxDeviceBatchSize = 4096
+	// presenceDelay is how long a connect or a disconnect waits for others, and for the device's version and login, to share a report.
+	presenceDelay = 100 * time.Millisecond
 )
 
 // Options configures a Server.
@@ -56,8 +58,9 @@ type Server struct {
 	// accounts is keyed by token.KeyPrefix. An account outlives its last connection until its budget is full again.
 	accounts     map[uint64]*account
 	idleAccounts ordered.Map[uint64, uint64]
-	// unreported holds, for each key, the connection whose state the next heartbeat sends.
-	unreported ordered.Map[uint64, *Device]
+	// unreported holds, for each key, the connection whose state reportTimer or the next heartbeat sends.
+	unreported  ordered.Map[uint64, *Device]
+	reportTimer clock.Timer
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
 	// hadController is whether a controller was available at the last check for an announcement.
@@ -72,6 +75,7 @@ func NewServer(now clock.Instant, environment *machine.Environment, options Opti
 		Environment: environment, pool: options.Pool, ingress: options.Ingress, egress: options.Egress,
 		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}, sweptAt: now,
 	}
+	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
 	return s
 }
@@ -98,6 +102,7 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress s
 	s.devices.Set(added, added)
 	s.idleAccounts.Delete(keyPrefix)
 	s.unreported.Set(keyPrefix, added)
+	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
 	added.reply(0, newWelcomeMessage(s.newWelcome()))
 	return added, nil
 }
@@ -118,6 +123,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 		s.egress.Detach(now, device.host)
 	}
 	s.devices.Delete(device)
+	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
 	shared := device.account
 	shared.devices = slices.DeleteFunc(shared.devices, func(other *Device) bool { return other == device })
 	if count := len(shared.devices); count > 0 {
@@ -176,8 +182,7 @@ func (s *Server) sweepDevices(now clock.Instant) {
 	for _, device := range s.devices.CloneValues() {
 		if !wasPaused && now.Sub(device.conn.LastReceived()) > device.keepalive+protocol.KeepaliveGrace {
 			s.Remove(now, device, false)
-		} else if expiryMs := device.client.SessionExpiryMs(); expiryMs != device.reportedExpiryMs {
-			device.reportedExpiryMs = expiryMs
+		} else if device.client.SessionExpiryMs() != device.reportedExpiryMs {
 			s.unreported.Set(device.keyPrefix, device)
 		}
 	}
@@ -187,7 +192,16 @@ func (s *Server) sweepDevices(now clock.Instant) {
 		s.idleAccounts.Delete(keyPrefix)
 		delete(s.accounts, keyPrefix)
 	}
-	for batch := range slices.Chunk(s.unreported.Values(), maxDeviceBatchSize) {
+	s.reportChanges(now)
+}
+
+func (s *Server) reportChanges(now clock.Instant) {
+	s.Timers.Cancel(&s.reportTimer)
+	changed := s.unreported.Values()
+	for _, device := range changed {
+		device.reportedExpiryMs = device.client.SessionExpiryMs()
+	}
+	for batch := range slices.Chunk(changed, maxDeviceBatchSize) {
 		s.pool.Broadcast(0, s.newDeviceReport(now, false, batch))
 	}
 	s.unreported = ordered.Map[uint64, *Device]{}
