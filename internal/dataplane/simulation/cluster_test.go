@@ -86,16 +86,13 @@ func (w *world) commitInitialState() {
 	objects := []proto.Message{&apiv1.ClusterSettings{Name: "cluster", SessionTtlMs: limitMs, MaxIsolationMs: limitMs}}
 	for _, c := range w.controllers {
 		objects = append(objects, &apiv1.Controller{
-			Id: c.credentials.ID, Name: c.name, Region: fmt.Sprint("region-", c.region), Address: c.name + ":1", NodeKey: c.credentials.PublicKey(),
+			Id: c.credentials.ID, Name: c.name, Region: regionNames[c.region], Address: c.name + ":1", NodeKey: c.credentials.PublicKey(),
 			ExchangeKey: c.credentials.ExchangeKey().PublicKey().Bytes(), IssuerKey: c.credentials.Issuer.PublicKey(),
 			SigningKeys: []*apiv1.SigningKey{{Id: 1, PublicKey: c.credentials.SigningKey(1).Public().(ed25519.PublicKey)}},
 		})
 	}
 	for _, r := range w.routers {
-		objects = append(objects, &apiv1.Router{
-			Id: r.credentials.ID, Name: r.name, Region: fmt.Sprint("region-", r.region), Transit: r.isTransit(),
-			PublicKey: r.credentials.PublicKey(), ExchangeKey: r.exchangeKey.PublicKey().Bytes(),
-		})
+		objects = append(objects, r.newObject(false))
 	}
 	for index, name := range serviceNames {
 		objects = append(objects, &apiv1.Service{Id: uint32(index + 1), Name: name})
@@ -109,6 +106,13 @@ func (w *world) commitInitialState() {
 		}
 	}
 	w.log = append(w.log, must(store.EncodeCommand(store.Put(objects...))))
+}
+
+func (r *router) newObject(isDraining bool) *apiv1.Router {
+	return &apiv1.Router{
+		Id: r.credentials.ID, Name: r.name, Region: regionNames[r.region], Transit: r.isTransit(), Draining: &isDraining,
+		PublicKey: r.credentials.PublicKey(), ExchangeKey: r.exchangeKey.PublicKey().Bytes(),
+	}
 }
 
 func (d *device) newIdentity(isBlocked bool) *apiv1.Identity {
@@ -169,7 +173,6 @@ func (w *world) revoke(lost permission) {
 func (w *world) recordRevocation(lost permission, index uint64) {
 	w.revocations[lost] = &revocation{revokedAt: w.now, index: index, knownAt: map[*controller]clock.Instant{}}
 	w.counts["revocations"]++
-	w.lastRevokedAt[lost.holder] = w.now
 }
 
 // grant also lifts a block that is committed. It does nothing without a quorum.
@@ -184,7 +187,10 @@ func (w *world) grant(gained permission) {
 	if index := w.commit(store.Put(object)); index != 0 {
 		w.trace("%v is granted at index=%d", gained, index)
 		delete(w.revocations, gained)
-		w.lastRevokedAt[gained.holder] = w.now
+		w.settledAt[gained.holder] = max(w.settledAt[gained.holder], w.now)
+		if gained.action != apiv1.Action_ACTION_DIAL {
+			w.settledAt[gained.holder] = w.now.Add(rebindBound)
+		}
 	}
 }
 

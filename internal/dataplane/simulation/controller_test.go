@@ -38,6 +38,8 @@ type controller struct {
 	// isolationCount is the number of faults that cut it off from its peers.
 	isolationCount int
 	isRemoved      bool
+	// isLagging says that it votes, and applies nothing.
+	isLagging bool
 
 	incarnation uint64
 	authority   *decision.Authority
@@ -122,7 +124,7 @@ func (c *controller) followLeader(clock.Instant) {
 			}
 		}
 	}
-	if c.findLeader() == nil {
+	if c.findLeader() == nil || c.isLagging {
 		return
 	}
 	for _, pending := range c.pendingBlocks {

@@ -30,9 +30,9 @@ type device struct {
 	handshakeKey []byte
 	// rejectionRate is the share of streams that the host's application rejects unread.
 	rejectionRate float64
-	// received is the frame that the machine is handling.
-	received *frame
-	load     loadRecord
+	// hasLostRouterSilently says that it has held a connection to a router that did not answer.
+	hasLostRouterSilently bool
+	load                  loadRecord
 }
 
 // addDevice adds a host of service, or a client of every service if that is "".
@@ -82,6 +82,7 @@ func (d *device) listen(now clock.Instant) {
 }
 
 func (d *device) Connect(attachment *dialmachine.Attachment, timeout time.Duration) {
+	d.counts["connection attempts"]++
 	machine := d.machine
 	target := d.routers[slices.IndexFunc(d.routers, func(r *router) bool { return r.name == attachment.Router().Name })]
 	disconnect := func(now clock.Instant, cause error) { machine.HandleDisconnect(now, attachment, cause) }
@@ -93,8 +94,7 @@ func (d *device) Connect(attachment *dialmachine.Attachment, timeout time.Durati
 		handleConnected: func(now clock.Instant, conn *connection) {
 			conn.handleClose = disconnect
 			conn.handleFrame = func(now clock.Instant, received frame) {
-				d.received = &received
-				d.observeArrival(conn, &received)
+				d.observeArrival(&received)
 				machine.HandleFrame(now, attachment, received.kind, received.flags, received.payload)
 			}
 			machine.HandleConnected(now, attachment, target.id, conn)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -145,6 +146,31 @@ func (w *world) resetConnection() (undo func()) {
 	return func() {}
 }
 
+// replaceListener closes a host's listener, whose streams go on, and opens another.
+func (w *world) replaceListener() (undo func()) {
+	host := drawItem(w, w.hosts...)
+	if drained := host.listener; drained != nil && host.state == stateRunning {
+		w.trace("%s replaces its listener", host.name)
+		host.runStep(host.listen)
+		host.listener = nil
+		host.runStep(drained.Close)
+		w.counts["drained listeners"]++
+	}
+	return func() {}
+}
+
+// drainRouter asks devices and routes to leave a router, which keeps working.
+func (w *world) drainRouter() (undo func()) {
+	drained := drawItem(w, w.routers...)
+	setDraining := func(isDraining bool) {
+		if index := w.commit(store.Put(drained.newObject(isDraining))); index != 0 {
+			w.trace("%s has is_draining=%t at index=%d", drained.name, isDraining, index)
+		}
+	}
+	setDraining(true)
+	return func() { setDraining(false) }
+}
+
 func (w *world) revokePermission() (undo func()) {
 	lost := drawItem(w, w.permissions...)
 	w.routerLosers[lost.holder] = w.routerLosers[lost.holder] || lost.action == apiv1.Action_ACTION_USE_ROUTER
@@ -185,5 +211,10 @@ func (w *world) restoreAll() {
 	}
 	for _, held := range w.permissions {
 		w.grant(held)
+	}
+	for _, r := range w.routers {
+		if w.findLeader().store.Current().Router(r.id).GetDraining() {
+			w.commit(store.Put(r.newObject(false)))
+		}
 	}
 }

@@ -5,13 +5,16 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
-	// recoveryBound is how long after the last fault dials must work. It covers a device's backoff.
-	recoveryBound = 40 * time.Second
-	leakBound     = time.Minute
+	// recoveryBound is how long after the last fault dials must work.
+	recoveryBound = 10 * time.Second
+	// rebindBound replaces it after a grant. It covers a denied device's backoff.
+	rebindBound = 40 * time.Second
+	leakBound   = time.Minute
 	// accessLeakBound is how long an egress may keep an allowed access that nothing uses.
 	accessLeakBound = 75 * time.Second
 )
@@ -24,10 +27,7 @@ func (w *world) isUnaffected(t *transfer) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(parties, func(d *device) bool {
-		changedAt := w.lastRevokedAt[d]
-		return changedAt != 0 && t.startedAt.Sub(changedAt) < recoveryBound
-	})
+	return !t.isAborted && !slices.ContainsFunc(parties, func(d *device) bool { return t.startedAt <= w.settledAt[d] })
 }
 
 func (w *world) listHosts(service string) []*device {
@@ -51,6 +51,11 @@ func (w *world) checkStreamEnd(ended *streamEnd) {
 
 // checkTransfers bounds the delay of each write, and in a healthy cluster the life of each revoked stream.
 func (w *world) checkTransfers() {
+	for _, client := range w.clients {
+		for _, conn := range client.connections {
+			client.hasLostRouterSilently = client.hasLostRouterSilently || !client.isConnected(conn.peer.owner)
+		}
+	}
 	for _, t := range w.transfers {
 		if t.client.stream == nil || len(t.hosts) != 1 {
 			continue
@@ -59,8 +64,13 @@ func (w *world) checkTransfers() {
 			if !end.isOpen() {
 				continue
 			}
-			if w.stallBound != 0 && len(end.unread) > 0 && w.now.Sub(end.unread[0].writtenAt) > w.stallBound && w.isUnaffected(t) {
-				w.fail(invariantContinuity, "a write of %v is unread after %s", end, w.stallBound)
+			bound := w.stallBound
+			if end != t.client && t.client.owner.hasLostRouterSilently {
+				// An idle client notices a silent ingress only by its keepalive.
+				bound += protocol.DeviceKeepalive
+			}
+			if w.stallBound != 0 && len(end.unread) > 0 && w.now.Sub(end.unread[0].writtenAt) > bound && w.isUnaffected(t) {
+				w.fail(invariantContinuity, "a write of %v is unread after %s", end, bound)
 			}
 			if w.isHealthy {
 				w.checkRevokedStream(end)

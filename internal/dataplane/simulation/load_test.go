@@ -43,13 +43,19 @@ func (p *process) spend(l *loadRecord, size int) {
 }
 
 // observeArrival lets a device answer each segment once.
-func (d *device) observeArrival(_ *connection, received *frame) {
+func (d *device) observeArrival(received *frame) {
 	if received.kind != protocol.FrameMessage {
 		d.load.debt--
 	}
 }
 
-func (d *device) countFrame(sent *frame) { d.spend(&d.load, len(sent.payload)) }
+func (d *device) countFrame(sent *frame) {
+	d.spend(&d.load, len(sent.payload))
+	var header protocol.ChannelHeader
+	if _, err := header.Parse(sent.payload); sent.kind == protocol.FrameChannel && err == nil && header.IsOpen && !header.IsRepeat {
+		d.counts["requested circuits"]++
+	}
+}
 
 // countMessage charges each request to its sender. One from a device pays for the router's own.
 func (w *world) countMessage(conn *connection, message protocol.Message) {
@@ -65,5 +71,16 @@ func (w *world) countMessage(conn *connection, message protocol.Message) {
 			w.counts["controller requests"]++
 			conn.owner.spend(&conn.owner.router.records.load, 0)
 		}
+	}
+}
+
+func (w *world) countCircuitMessage(header *protocol.Header, body []byte) {
+	message := new(wirev1.CircuitMessage)
+	switch {
+	case message.UnmarshalVT(body) != nil:
+	case message.GetNoListener() != nil:
+		w.counts["absent listeners"]++
+	case message.GetClosed() != nil && !header.IsReturn:
+		w.counts["closes to a listener"]++
 	}
 }

@@ -135,7 +135,11 @@ func (w *world) observeFrame(conn *connection, sent *frame) {
 	if r == nil || r == w.compromised || sent.kind != protocol.FrameRouted {
 		return
 	}
-	if _, err := header.Parse(sent.payload); err != nil || !header.HasAuthorization() || w.isCompromised(header.Path) {
+	body, err := header.Parse(sent.payload)
+	if header.Kind == protocol.KindMessage && header.Path.Source() == r.id {
+		w.countCircuitMessage(&header, body)
+	}
+	if err != nil || !header.HasAuthorization() || w.isCompromised(header.Path) {
 		return
 	}
 	seen := circuitRecord{client: w.devices[header.Identity-1], host: w.listeners[header.Binding], ingress: w.routers[header.Ingress()-1]}
@@ -251,6 +255,7 @@ func (r *router) observeEvent(event ingress.Event) {
 	switch event.Kind {
 	case ingress.EventDialAccepted:
 		records.circuits[sequence] = nil
+		r.issuers = append(r.issuers, event.Issuer)
 		r.checkOwner(event.Controller, event.Epoch)
 	case ingress.EventOwnerChanged:
 		r.checkOwner(event.Controller, event.Epoch)

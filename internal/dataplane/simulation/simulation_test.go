@@ -41,11 +41,13 @@ func failControllers(w *world, period time.Duration) {
 func failOneRouterAtATime(w *world, period time.Duration) {
 	const slot = 15 * time.Second
 	w.expectsDials = true
-	// An idle client notices a silent ingress only by its keepalive.
-	w.stallBound = 12 * time.Second
+	w.stallBound = 2 * time.Second
 	w.scheduleFaults(period, w.random.IntN(2), w.stopController, w.isolateController)
+	w.scheduleFaults(period, w.random.IntN(2), w.replaceListener)
 	for start := time.Duration(0); start+slot <= period; start += slot {
-		w.schedule(start, func() { w.scheduleFaults(slot*2/3, 1, w.stopRouter, w.stopRouter, w.cutConnection, w.resetConnection) })
+		w.schedule(start, func() {
+			w.scheduleFaults(slot*2/3, 1, w.stopRouter, w.stopRouter, w.cutConnection, w.resetConnection, w.drainRouter)
+		})
 	}
 }
 
@@ -56,7 +58,8 @@ func failEverything(w *world, period time.Duration) {
 	w.scheduleFaults(period, 1+w.random.IntN(14),
 		w.stopController, w.isolateController, w.cutControl, w.strandRouter, w.removeSomeController, w.splitRegions,
 		w.stopRouter, w.stopRouter, w.stopRouter, w.stopDevice, w.stopDevice, w.cutProcess, w.cutConnection, w.cutConnection,
-		w.degradeConnection, w.degradeConnection, w.resetConnection, w.revokePermission, w.revokePermission, w.blockDevice)
+		w.degradeConnection, w.degradeConnection, w.resetConnection, w.revokePermission, w.revokePermission, w.blockDevice,
+		w.replaceListener, w.drainRouter)
 }
 
 // outlastLimits revokes permissions behind the back of some routers, for longer than both limits.
@@ -110,6 +113,10 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 	if kind == 4 || kind > 2 && w.random.IntN(3) == 0 {
 		w.limit = shortLimit
 	}
+	if kind == 3 && w.limit != shortLimit {
+		// The long period outlasts every timeout of an established stream.
+		period = drawItem(w, 5*time.Second, period, 90*time.Second)
+	}
 	w.addDevices()
 	w.startAll()
 	for _, client := range w.clients {
@@ -121,7 +128,14 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 	for range 5 + w.random.IntN(20) {
 		w.schedule(w.drawDuration(0, period), func() {
 			if client := drawItem(w, w.clients...); client.state == stateRunning {
-				client.dial(drawItem(w, serviceNames...), w.drawPattern())
+				started := client.dial(drawItem(w, serviceNames...), w.drawPattern())
+				if delay := w.drawDuration(0, drawItem(w, 100*time.Millisecond, 10*time.Second)); w.random.IntN(8) == 0 {
+					w.schedule(delay, func() {
+						if !w.isWorkloadOver {
+							started.abort()
+						}
+					})
+				}
 			}
 		})
 	}
@@ -138,7 +152,11 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 func (w *world) checkAfterFaults() {
 	endedAt := w.now
 	w.restoreAll()
-	w.runFor(recoveryBound)
+	recoveredAt := endedAt.Add(recoveryBound)
+	for _, settledAt := range w.settledAt {
+		recoveredAt = max(recoveredAt, settledAt)
+	}
+	w.runFor(recoveredAt.Sub(w.now))
 	w.checkRecovery()
 	w.runFor(leakBound - w.now.Sub(endedAt))
 	w.checkLeaks()

@@ -51,6 +51,9 @@ type transfer struct {
 	channel   *dialmachine.Channel
 	// hasLyingIngress says that a compromised ingress may have lied about not sending the open.
 	hasLyingIngress bool
+	// isAborted says that an application has given up the dial or the stream.
+	isAborted bool
+	cancel    dialmachine.Cancel
 }
 
 // streamEnd is the application at one end of a stream.
@@ -108,8 +111,8 @@ func (d *device) dial(service string, shape pattern) *transfer {
 		request := dialmachine.DialRequest{
 			Service: service, Network: endpoint.NetworkTCP, Destination: strconv.Itoa(t.number), EarlyData: t.generatePayload(true, 0, shape.earlySize),
 		}
-		cancel := d.machine.Dial(now, request, t.finishDial)
-		d.runAfter(dialTimeout, func(now clock.Instant) { cancel(now, context.DeadlineExceeded) })
+		t.cancel = d.machine.Dial(now, request, t.finishDial)
+		d.runAfter(dialTimeout, func(now clock.Instant) { t.cancel(now, context.DeadlineExceeded) })
 	})
 	return t
 }
@@ -169,6 +172,23 @@ func (e *streamEnd) write(size int) {
 func (e *streamEnd) finish() {
 	e.isFinishing = true
 	e.write(0)
+}
+
+// abort has one end give up, whatever the transfer's state is by then.
+func (t *transfer) abort() {
+	end := drawItem(t.client.owner.world, append([]*streamEnd{t.client}, t.hosts...)...)
+	if !end.isAlive() || end.owner.state != stateRunning {
+		return
+	}
+	end.owner.trace("%v is aborted", end)
+	t.isAborted = true
+	end.owner.runStep(func(now clock.Instant) {
+		if end.stream == nil {
+			t.cancel(now, context.Canceled)
+		} else {
+			end.stream.Fail(now, context.Canceled)
+		}
+	})
 }
 
 // HandleChange implements endpoint.Observer.

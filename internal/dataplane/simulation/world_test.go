@@ -54,11 +54,13 @@ type world struct {
 	permissions []permission
 	// revocations holds the permissions that are not in force.
 	revocations map[permission]*revocation
-	// lastRevokedAt is when a permission of each device last changed. routerLosers have lost the use of a router.
-	lastRevokedAt map[*device]clock.Instant
-	routerLosers  map[*device]bool
-	listeners     map[ids.Binding]*device
-	transfers     []*transfer
+	// settledAt is when the last grant to each device must have taken effect. routerLosers have lost the use of a router.
+	settledAt    map[*device]clock.Instant
+	routerLosers map[*device]bool
+	listeners    map[ids.Binding]*device
+	// issuers holds the controller whose ticket opened each circuit.
+	issuers   []ids.Controller
+	transfers []*transfer
 
 	// isHealthy says that nothing fails, expectsDials that no dial may, and stallBound, unless it
 	// is 0, that no stream may and how long a write may stay unread.
@@ -86,7 +88,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		now: clock.Instant(time.Second), random: rand.New(rand.NewPCG(seed, seed)), credentials: sharedCredentials, readBuffer: make([]byte, 32<<10),
 		limit: lease.DefaultLimit, regionLatency: 20 * time.Millisecond,
-		conditions: map[direction]*condition{}, revocations: map[permission]*revocation{}, lastRevokedAt: map[*device]clock.Instant{},
+		conditions: map[direction]*condition{}, revocations: map[permission]*revocation{}, settledAt: map[*device]clock.Instant{},
 		routerLosers: map[*device]bool{}, listeners: map[ids.Binding]*device{}, counts: map[string]int{},
 	}
 	for id := 1; id <= controllerCount; id++ {

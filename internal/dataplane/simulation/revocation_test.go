@@ -1,0 +1,211 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+func TestRevokedDeviceGainsNothingByReconnecting(t *testing.T) {
+	runWithCacheOnAndOff(t, func(s *script) {
+		opened := s.openStream(idlePattern)
+		s.revoke(s.getDialPermission())
+		s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
+		for _, conn := range s.client.connections {
+			conn.peer.Close()
+		}
+		s.expectRefusal(apierror.PermissionDenied)
+	})
+}
+
+// Another client keeps the service's ticket in the cache of both routers.
+func TestRevokedDeviceGainsNothingByIngressRestart(t *testing.T) {
+	s := newScript(t, func(s *script) { s.addDevice("", 1, 2) })
+	s.openStream(idlePattern)
+	s.revoke(s.getDialPermission())
+	s.findRouter(1).crash(stateExited)
+	s.findRouter(1).restart()
+	s.runFor(5 * time.Second)
+	if other := s.dialAndWait(s.clients[1], requestPattern); other.dialError != nil {
+		t.Fatal(other.dialError)
+	}
+	s.crashControllers()
+	for _, conn := range s.client.connections {
+		conn.peer.Close()
+	}
+	s.expectRefusal(nil)
+}
+
+func TestEgressEnforcesRevocationForIngressWithoutController(t *testing.T) {
+	s := newScript(t, func(s *script) { s.addDevice("beta", 3, 4) })
+	opened := s.openStream(idlePattern)
+	s.client.dial("beta", requestPattern)
+	s.runFor(time.Second)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+	s.revoke(s.getDialPermission())
+	s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
+	s.expectRefusal(nil)
+	allowed := s.client.dial("beta", requestPattern)
+	s.waitUntil("the service that is still allowed answers", time.Second, func() bool { return allowed.client.hasReadEOF })
+}
+
+// The ingress and one egress reach only a controller that is behind.
+func TestDenialOfOneEgressHoldsForTheOther(t *testing.T) {
+	for name, selectPermission := range map[string]func(*script) permission{
+		"dial":   (*script).getDialPermission,
+		"router": func(s *script) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			s.openStream(idlePattern)
+			s.controllers[2].isolate()
+			s.cut(s.listRouters(1, 4), s.listProcesses(isController)[:2], false)
+			s.runFor(5 * time.Second)
+			s.revoke(selectPermission(s))
+			s.runFor(healthyRevocationBound)
+			openedCount := s.counts["opened circuits"]
+			s.expectRefusal(nil)
+			if count := s.counts["opened circuits"] - openedCount; count > 0 {
+				t.Errorf("the ingress opened %d circuits after the denial", count)
+			}
+		})
+	}
+}
+
+// The second egress has restarted since the open, so it first sees the circuit with a pass that has expired.
+func TestExpiredTicketAttachesOnlyAfterCheck(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		s := newScript(t, func(s *script) { s.limit = shortLimit })
+		opened := s.openStream(idlePattern)
+		first := s.findHop(opened, -1)
+		second := s.findRouter(3 + 4 - int(first.id))
+		s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+		s.runFor(2*shortLimit + time.Second)
+		second.crash(stateExited)
+		second.restart()
+		s.runFor(2 * time.Second)
+		// Neither end hears what the first egress says.
+		first.crash(stateSilent)
+		if isRevoked {
+			s.revoke(s.getDialPermission())
+			s.runFor(100 * time.Millisecond)
+			opened.client.write(100)
+			s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
+			if size := opened.hosts[0].readSize; size != 0 {
+				t.Errorf("the host read %d bytes after the revocation", size)
+			}
+		} else {
+			s.expectDelivery(opened.client, time.Second)
+		}
+	}
+}
+
+// The controller that is behind still lists the host, whose second egress reaches only that controller.
+func TestStaleControllerDoesNotOverruleInformedOne(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.controllers[2].isolate()
+	s.cut(s.listRouters(4), s.listProcesses(isController)[:2], false)
+	s.runFor(5 * time.Second)
+	s.revoke(permission{apiv1.Action_ACTION_BIND, s.host, "alpha"})
+	s.runFor(healthyRevocationBound)
+	s.expectRefusal(nil)
+}
+
+func TestNothingOpensAfterBothLimits(t *testing.T) {
+	for name, selectPermission := range map[string]func(*script) permission{
+		"dial":    (*script).getDialPermission,
+		"bind":    func(s *script) permission { return permission{apiv1.Action_ACTION_BIND, s.host, "alpha"} },
+		"ingress": func(s *script) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.limit = shortLimit })
+			s.controllers[2].isolate()
+			s.cut(s.listProcesses(isRouter), s.listProcesses(isController)[:2], false)
+			s.revoke(selectPermission(s))
+			s.runFor(shortLimit / 2)
+			s.expectRequest(time.Second)
+			s.runFor(shortLimit * 3 / 2)
+			s.expectRefusal(nil)
+		})
+	}
+}
+
+func TestRemovedControllersTicketsAreVoid(t *testing.T) {
+	s := newScript(t)
+	heal := s.cut(s.listRouters(1), s.listProcesses(isController)[:2], false)
+	s.runFor(3 * time.Second)
+	opened := s.openStream(idlePattern)
+	heal()
+	s.runFor(6 * time.Second)
+	s.removeController(s.controllers[2])
+	s.runFor(healthyRevocationBound)
+	s.issuers = nil
+	s.expectRequest(time.Second)
+	s.expectDelivery(opened.client, time.Second)
+	if len(s.issuers) != 1 || s.issuers[0] == 3 {
+		t.Errorf("the issuers of the new circuits are %v, expected one member", s.issuers)
+	}
+	// Hosts learn the new key set, and the device replaces the token that the removed controller signed.
+	s.runFor(protocol.KeySetRefreshInterval)
+	s.expectRequest(time.Second)
+}
+
+// A forced recovery keeps the lost members' keys, so what they issued works until it expires and is replaced before.
+func TestLostControllersTicketsExpire(t *testing.T) {
+	s := newScript(t, func(s *script) { s.limit = shortLimit })
+	s.expectRequest(time.Second)
+	lost := s.issuers[0]
+	s.controllers[lost-1].crash(stateSilent)
+	for range 2 * shortLimit / time.Second {
+		s.expectRequest(time.Second)
+		s.runFor(time.Second)
+	}
+	if issuer := s.issuers[len(s.issuers)-1]; issuer == lost {
+		t.Errorf("controller_id=%d still authorizes circuits", issuer)
+	}
+}
+
+func TestGrantJustAfterLoginWorks(t *testing.T) {
+	runWithCacheOnAndOff(t, func(s *script) {
+		s.revoke(s.getDialPermission())
+		s.runFor(time.Second)
+		s.expectRefusal(apierror.PermissionDenied)
+		token := s.client.token
+		s.grant(s.getDialPermission())
+		s.expectRequest(500 * time.Millisecond)
+		if s.client.token != token {
+			s.t.Error("the device logged in again, and so needed no grant")
+		}
+	})
+}
+
+// An open that is too large for both routes leaves the other egress with the denial from the block.
+func TestLiftedBlockLeavesNothingAtEgress(t *testing.T) {
+	s := newScript(t)
+	blocked := s.openStream(idlePattern)
+	s.block(s.client, s.controllers[0])
+	s.expectReset(healthyRevocationBound, blocked.client, blocked.hosts[0])
+	s.runFor(time.Second)
+	s.grant(permission{holder: s.client})
+	s.runFor(time.Second)
+	opened := s.openStream(pattern{earlySize: 2 * protocol.MaxDuplicatedOpenSize, isKeptOpen: true})
+	s.findHop(opened, -1).crash(stateSilent)
+	s.expectDelivery(opened.client, time.Second)
+}
+
+func TestBlockWithoutQuorumClosesCircuits(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	for _, c := range s.controllers {
+		c.isolate()
+	}
+	s.runFor(5 * time.Second)
+	s.block(s.client, s.controllers[2])
+	s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
+	s.controllers[2].crash(stateSilent)
+	s.expectRefusal(apierror.PermissionDenied)
+}
