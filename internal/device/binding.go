@@ -61,7 +61,7 @@ func (b *binding) sendBind(now clock.Instant) {
 	b.refreshAt = now.Add(m.drawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
 	a.sendRequest(now, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		isCurrent := l.findBinding(a) == b
-		if isCurrent && !b.isWithdrawn && !l.isDraining {
+		if isCurrent && !b.isWithdrawn {
 			b.handleReply(now, reply.GetBind(), serial, err)
 			return
 		}
@@ -85,6 +85,9 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 	if err == nil {
 		if !b.isBound {
 			m.config.Logger.Info("bound service", "service", l.options.Service, "router", a.router.Name)
+		}
+		if l.isDraining {
+			b.announceDraining()
 		}
 		b.isBound = true
 		b.tokenSerial = serial
@@ -166,6 +169,10 @@ func (a *Attachment) sendUnbind(id ids.Binding, isFinished bool) {
 		}
 		a.conn.SendMessage(protocol.Flow{}, flags, unbind)
 	}
+}
+
+func (b *binding) announceDraining() {
+	b.attachment.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: &wirev1.Unbind{Binding: uint64(b.listener.id), IsDraining: true}}})
 }
 
 // withdraw removes the terminator, and lets the connection close.

@@ -46,8 +46,9 @@ type Listener struct {
 	startedAt, firstBoundAt clock.Instant
 	// err is the last failure of a bind.
 	err error
-	// isDraining is set by Close.
+	// isDraining is set by Close, at closedAt.
 	isDraining bool
+	closedAt   clock.Instant
 }
 
 // Listen calls done once the service is bound through at least one router.
@@ -141,7 +142,11 @@ func (l *Listener) reconcile(now clock.Instant) {
 	if m.config.NeedsIDToken && !m.hasToken() && isDenial(m.session.retry.err) {
 		l.failStart(now, m.session.retry.err)
 	}
-	if !l.isDraining && m.listeners.Has(l) && !awaitsLogin && m.endpoint.Trust().IsValid() {
+	// An open that is on its way gets a refusal that lets its early data go to another listener.
+	if l.isDraining && l.endpoint.StreamCount() == 0 && m.hasReached(now, l.closedAt.Add(settleTime)) {
+		l.finish(now, ErrClosed)
+	}
+	if m.listeners.Has(l) && !awaitsLogin && m.endpoint.Trust().IsValid() {
 		l.reconcileBindings(now)
 	}
 	l.updateRouters(now)
@@ -219,14 +224,15 @@ func (l *Listener) failStart(now clock.Instant, err error) {
 	}
 }
 
-// Close withdraws the terminators. The listener's streams go on until they end.
+// Close ends the offer of the listener. It stays bound until its streams have ended, so that they can resume.
 func (l *Listener) Close(now clock.Instant) {
 	if l.isDraining || !l.machine.listeners.Has(l) {
 		return
 	}
 	l.isDraining = true
+	l.closedAt = now
 	for _, b := range l.bindings {
-		b.attachment.sendUnbind(l.id, false)
+		b.announceDraining()
 	}
 	l.endpoint.Drain(now)
 }
@@ -283,4 +289,4 @@ func (l *Listener) HandleStreamEnd(_ clock.Instant, stream *endpoint.Stream) {
 }
 
 // HandleDrained implements endpoint.ListenerOutput.
-func (l *Listener) HandleDrained(now clock.Instant) { l.finish(now, ErrClosed) }
+func (l *Listener) HandleDrained(now clock.Instant) { l.machine.invalidate(now) }

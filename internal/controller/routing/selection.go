@@ -67,8 +67,9 @@ func comparePriorities(a, b priority) int {
 type candidate struct {
 	listener *decision.Listener
 	// egresses is sorted by rank and ID, and is not empty.
-	egresses []egress
-	priority priority
+	egresses   []egress
+	priority   priority
+	isDraining bool
 }
 
 func (c *candidate) isDisabled() bool { return c.priority.rank >= disabledRank }
@@ -170,6 +171,7 @@ func (n *Network) listCandidates(layout *graph, service *serviceState) []*candid
 	for _, shared := range service.listeners {
 		added := &candidate{listener: &shared.Listener}
 		for id, announced := range shared.terminators {
+			added.isDraining = added.isDraining || announced.isDraining
 			reachable := announced.router.reachability.Load()
 			isPresent := reachable.alive && !announced.isOrphaned
 			if node := layout.nodes[id]; node != nil && (isPresent || announced.router.failure.retainedUntil != 0) {
@@ -220,7 +222,7 @@ func (c *candidate) rankEgresses(state *decision.State) {
 		settings = state.Snapshot.TerminatorByID(c.listener.Terminator)
 	}
 	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].computeRank(), int64(settings.GetCost()) * costUnitUs}
-	if settings.GetDisabled() {
+	if settings.GetDisabled() || c.isDraining {
 		c.priority.rank += disabledRank
 	}
 }
@@ -232,7 +234,7 @@ func (c *candidate) computeDigest(hasAlternatives bool) uint64 {
 	for _, through := range c.egresses {
 		digest += protocol.HashCircuit(uint64(through.node.id))
 	}
-	if hasAlternatives {
+	if hasAlternatives || c.isDraining {
 		digest += protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(c.priority.rank)))
 	}
 	return protocol.HashCircuit(digest)

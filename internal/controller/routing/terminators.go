@@ -25,13 +25,15 @@ type terminatorKey struct {
 	binding ids.Binding
 }
 
-// terminator is one listener at one router. Only isOrphaned changes, under Network.mutex.
+// terminator is one listener at one router. Only isOrphaned and isDraining change, under Network.mutex.
 type terminator struct {
 	listener *listener
 	router   *routerState
 	instance string
 	// isOrphaned means that an earlier incarnation of the router announced it.
 	isOrphaned bool
+	// isDraining means that the listener only resumes its streams.
+	isDraining bool
 }
 
 // listener is shared by the terminators that make the same claim.
@@ -128,8 +130,12 @@ func newClaim(router ids.Router, key terminatorKey, presence *wirev1.Presence) d
 func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
 	claim := newClaim(router.id, key, presence)
 	if existing := router.terminators[key]; existing != nil && existing.listener.ListenerClaim == claim && existing.instance == presence.Instance {
-		if existing.isOrphaned {
+		if presence.IsDraining && !existing.isDraining {
+			n.listenerLostAt[key.service] = n.options.ReadClock()
+		}
+		if existing.isOrphaned || existing.isDraining != presence.IsDraining {
 			existing.isOrphaned = false
+			existing.isDraining = presence.IsDraining
 			n.invalidateService(key.service)
 		}
 		return
@@ -148,7 +154,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	if router.terminators == nil {
 		router.terminators = map[terminatorKey]*terminator{}
 	}
-	added := &terminator{listener: shared, router: router, instance: presence.Instance}
+	added := &terminator{listener: shared, router: router, instance: presence.Instance, isDraining: presence.IsDraining}
 	router.terminators[key] = added
 	shared.terminators[router.id] = added
 	n.invalidateService(key.service)

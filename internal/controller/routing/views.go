@@ -96,12 +96,15 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 }
 
 // ListTerminators describes the terminators of service, or of every service if it is 0, in no particular order.
+// It omits those of a closed listener.
 func (n *Network) ListTerminators(state *decision.State, service ids.Service) []TerminatorStatus {
 	var announced []terminator
 	addListeners := func(found *serviceState) {
 		for _, shared := range found.listeners {
 			for _, member := range shared.terminators {
-				announced = append(announced, *member)
+				if !member.isDraining {
+					announced = append(announced, *member)
+				}
 			}
 		}
 	}

@@ -28,6 +28,8 @@ type device struct {
 	// token and handshakeKey are the latest that routers have relayed.
 	token        string
 	handshakeKey []byte
+	// listenerCount includes the listeners that are draining.
+	listenerCount int
 	// rejectionRate is the share of streams that the host's application rejects unread.
 	rejectionRate float64
 	// hasLostRouterSilently says that it has held a connection to a router that did not answer.
@@ -66,6 +68,7 @@ func (d *device) startMachine(now clock.Instant) {
 		Credentials: d.credentials, Routers: d.routerNames, Clock: d, Timers: d.timers, Random: d.newRandom(), Logger: d.newLogger(),
 	}, d)
 	d.listener = nil
+	d.listenerCount = 0
 	if d.service != "" {
 		d.listen(now)
 	}
@@ -74,6 +77,8 @@ func (d *device) startMachine(now clock.Instant) {
 // listen repeats a failed Listen, as the host command does.
 func (d *device) listen(now clock.Instant) {
 	options := dialmachine.ListenOptions{Service: d.service, Instance: d.name, RouterCount: 2, Accept: d.acceptStream}
+	options.OnFinish = func() { d.listenerCount-- }
+	d.listenerCount++
 	d.machine.Listen(now, options, func(listener *dialmachine.Listener, err error) {
 		if d.listener = listener; err != nil {
 			d.runAfter(2*time.Second, d.listen)

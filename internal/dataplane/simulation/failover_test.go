@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
@@ -176,4 +177,26 @@ func TestSurvivorTakesOverAndIgnoresPartitionedOwner(t *testing.T) {
 	}
 	s.runFor(time.Second)
 	s.checkRecords(ingress)
+}
+
+func TestStreamOfClosedListenerSurvivesEveryRouter(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	s.host.runStep(s.host.listener.Close)
+	s.runFor(time.Second)
+	s.expectRefusal(apierror.NoTerminator)
+	for _, r := range s.routers[:edgeCount] {
+		r.crash(stateExited)
+		s.expectDelivery(opened.client, time.Second)
+		r.restart()
+		s.runFor(5 * time.Second)
+	}
+}
+
+func TestOpenThatRacesListenersCloseMovesOn(t *testing.T) {
+	s := newScript(t)
+	s.expectRequest(time.Second)
+	s.runFor(time.Second)
+	s.replaceListener()
+	s.expectRequest(time.Second)
 }

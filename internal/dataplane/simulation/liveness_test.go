@@ -44,7 +44,9 @@ func (w *world) checkStreamEnd(ended *streamEnd) {
 	}
 	w.counts["reset streams"]++
 	isChosen := ended == ended.client || len(ended.hosts) == 1 && ended.dialedAt != 0 && ended.dialError == nil
-	if w.stallBound != 0 && isChosen && w.isUnaffected(ended.transfer) {
+	// The last acknowledgment can always be lost. The host has then read and written everything.
+	lacksOnlyAcknowledgment := ended.hasReadEOF && ended.client.endedAt != 0 && ended.client.err == nil
+	if w.stallBound != 0 && isChosen && !lacksOnlyAcknowledgment && w.isUnaffected(ended.transfer) {
 		w.fail(invariantContinuity, "%v was reset: %v", ended, ended.err)
 	}
 }
@@ -124,6 +126,10 @@ func (w *world) listSurvivors() (survivors []*streamEnd) {
 
 // checkLeaks requires that each open stream has one circuit, which exactly its owner records, and that nothing else is held.
 func (w *world) checkLeaks() {
+	// An ingress may be returning its circuits to a nearer controller, whose predecessor hears of that in a heartbeat.
+	for takeoverCount := -1; takeoverCount != w.counts["takeovers"]; w.runFor(2 * protocol.HeartbeatInterval) {
+		takeoverCount = w.counts["takeovers"]
+	}
 	for _, t := range w.transfers {
 		openCount := 0
 		for _, host := range t.hosts {
@@ -150,7 +156,10 @@ func (w *world) checkLeaks() {
 			w.fail(invariantRecovery, "%s is not bound through 2 routers", host.name)
 			return
 		}
-		attachedCount += len(host.connections)
+		attachedCount += len(host.connections) * host.listenerCount
+		if isDraining := host.listenerCount > 1; isDraining && !slices.ContainsFunc(w.transfers, host.holdsStream) {
+			w.fail(invariantLeak, "%s keeps a closed listener with no stream", host.name)
+		}
 		offeredCount += 2
 	}
 	if terminatorCount < offeredCount || terminatorCount > attachedCount {
@@ -162,6 +171,10 @@ func (w *world) checkLeaks() {
 			w.fail(invariantLeak, "%s holds %d terminators, expected %d", c.name, count, offeredCount)
 		}
 	}
+}
+
+func (d *device) holdsStream(t *transfer) bool {
+	return slices.ContainsFunc(t.hosts, func(end *streamEnd) bool { return end.owner == d && end.isOpen() })
 }
 
 func (w *world) checkRecords(r *router) {

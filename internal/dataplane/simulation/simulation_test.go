@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 const (
@@ -158,7 +160,7 @@ func (w *world) checkAfterFaults() {
 	}
 	w.runFor(recoveredAt.Sub(w.now))
 	w.checkRecovery()
-	w.runFor(leakBound - w.now.Sub(endedAt))
+	w.runFor(leakBound - 2*protocol.HeartbeatInterval - w.now.Sub(endedAt))
 	w.checkLeaks()
 	w.finishStreams()
 }

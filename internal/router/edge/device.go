@@ -178,7 +178,7 @@ func (d *Device) handlePing(requestID uint64, ping *wirev1.Ping) {
 }
 
 func (d *Device) handleUnbind(now clock.Instant, request *wirev1.Unbind) {
-	if pending := d.pendingBinds[request.Binding]; pending != nil {
+	if pending := d.pendingBinds[request.Binding]; pending != nil && !request.IsDraining {
 		pending.isCancelled = true
 		delete(d.pendingBinds, request.Binding)
 	}

@@ -67,6 +67,7 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 		e.bindCounts[keyPrefix]++
 	default:
 		e.detachTerminator(bound)
+		presence.IsDraining = bound.presence.IsDraining
 	}
 	if !presence.EqualVT(bound.presence) {
 		e.queuePresence(now, presence)
@@ -94,8 +95,12 @@ func (e *Egress) Unbind(now clock.Instant, host *Host, request *wirev1.Unbind) {
 	case bound == nil:
 	case request.IsFinished:
 		e.removeTerminator(now, bound)
-	default:
+	case !request.IsDraining:
 		e.takeOffline(now, bound)
+	case !bound.presence.IsDraining:
+		bound.presence = bound.presence.CloneVT()
+		bound.presence.IsDraining = true
+		e.queuePresence(now, bound.presence)
 	}
 }
 

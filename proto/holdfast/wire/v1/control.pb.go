@@ -2003,7 +2003,9 @@ type Presence struct {
 	HandshakeKey []byte `protobuf:"bytes,7,opt,name=handshake_key,json=handshakeKey,proto3" json:"handshake_key,omitempty"`
 	Proof        []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// HostedTerminator.id, or 0.
-	TerminatorId  uint32 `protobuf:"varint,9,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
+	TerminatorId uint32 `protobuf:"varint,9,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
+	// As in Unbind. It holds for the listener if any of its routers reports it.
+	IsDraining    bool `protobuf:"varint,10,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,6 +2101,13 @@ func (x *Presence) GetTerminatorId() uint32 {
 		return x.TerminatorId
 	}
 	return 0
+}
+
+func (x *Presence) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
 }
 
 // DeviceReport says which devices are connected to the router.
@@ -4813,7 +4822,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"b\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
-	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\x8b\x02\n" +
+	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xac\x02\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -4824,7 +4833,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x06online\x18\x06 \x01(\bR\x06online\x12#\n" +
 	"\rhandshake_key\x18\a \x01(\fR\fhandshakeKey\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12#\n" +
-	"\rterminator_id\x18\t \x01(\rR\fterminatorId\"[\n" +
+	"\rterminator_id\x18\t \x01(\rR\fterminatorId\x12\x1f\n" +
+	"\vis_draining\x18\n" +
+	" \x01(\bR\n" +
+	"isDraining\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xf4\x01\n" +

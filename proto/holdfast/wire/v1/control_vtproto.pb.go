@@ -841,6 +841,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Binding = m.Binding
 	r.Online = m.Online
 	r.TerminatorId = m.TerminatorId
+	r.IsDraining = m.IsDraining
 	if rhs := m.HostKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3487,6 +3488,9 @@ func (this *Presence) EqualVT(that *Presence) bool {
 		return false
 	}
 	if this.TerminatorId != that.TerminatorId {
+		return false
+	}
+	if this.IsDraining != that.IsDraining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7052,6 +7056,16 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.TerminatorId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TerminatorId))
 		i--
@@ -10579,6 +10593,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.TerminatorId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TerminatorId))
+	}
+	if m.IsDraining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16609,6 +16626,26 @@ func (m *Presence) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

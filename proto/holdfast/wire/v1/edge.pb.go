@@ -988,7 +988,9 @@ type Unbind struct {
 	// From a router: why. From a host: unset.
 	Error *v1.Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// From a host: the listener has no stream left, so the router forgets the binding.
-	IsFinished    bool `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	IsFinished bool `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	// From a host: the listener takes no new stream, and stays in tickets so that its streams can resume.
+	IsDraining    bool `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1042,13 @@ func (x *Unbind) GetError() *v1.Error {
 func (x *Unbind) GetIsFinished() bool {
 	if x != nil {
 		return x.IsFinished
+	}
+	return false
+}
+
+func (x *Unbind) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
 	}
 	return false
 }
@@ -1394,12 +1403,14 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"m\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x8e\x01\n" +
 	"\x06Unbind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vis_finished\x18\x03 \x01(\bR\n" +
-	"isFinished\"\"\n" +
+	"isFinished\x12\x1f\n" +
+	"\vis_draining\x18\x04 \x01(\bR\n" +
+	"isDraining\"\"\n" +
 	"\x06Rebind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\"L\n" +
 	"\vLostRouters\x12=\n" +

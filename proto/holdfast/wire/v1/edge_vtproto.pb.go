@@ -440,6 +440,7 @@ func (m *Unbind) CloneVT() *Unbind {
 	r := new(Unbind)
 	r.Binding = m.Binding
 	r.IsFinished = m.IsFinished
+	r.IsDraining = m.IsDraining
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -1472,6 +1473,9 @@ func (this *Unbind) EqualVT(that *Unbind) bool {
 		return false
 	}
 	if this.IsFinished != that.IsFinished {
+		return false
+	}
+	if this.IsDraining != that.IsDraining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2720,6 +2724,16 @@ func (m *Unbind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsFinished {
 		i--
 		if m.IsFinished {
@@ -3583,6 +3597,9 @@ func (m *Unbind) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsFinished {
+		n += 2
+	}
+	if m.IsDraining {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5885,6 +5902,26 @@ func (m *Unbind) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFinished = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
