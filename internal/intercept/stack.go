@@ -26,8 +26,6 @@ import (
 const (
 	nicID         = 1
 	maxPacketSize = 65535
-	// tcpBufferSize is each connection's window in either direction. It covers 2 ms of a gigabit LAN.
-	tcpBufferSize = 256 << 10
 )
 
 // device is a TUN device.
@@ -79,8 +77,8 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))),
 		// RACK takes a delayed goroutine for a lost segment on a path whose round trip is microseconds.
 		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))),
-		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: tcpBufferSize, Max: tcpBufferSize}),
-		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 2 * tcpBufferSize, Max: 2 * tcpBufferSize}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: maxWindow, Max: maxWindow}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 2 * maxWindow, Max: 2 * maxWindow}),
 		s.stack.CreateNIC(nicID, s.link),
 		s.stack.SetPromiscuousMode(nicID, true),
 		s.stack.SetSpoofing(nicID, true),
@@ -91,7 +89,7 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 		}
 	}
 	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, tcpBufferSize, tunnel.MaxConnections, s.handleConnect).HandlePacket)
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, tunnel.MaxConnections, s.handleConnect).HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
 	return s, nil
 }

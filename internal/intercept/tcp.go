@@ -17,6 +17,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
+// A new connection's window in either direction is windowBudget divided by the number of
+// connections, within these limits. maxWindow covers 2 ms of a gigabit LAN.
+const (
+	windowBudget = 64 << 20
+	minWindow    = 32 << 10
+	maxWindow    = 256 << 10
+)
+
 // handleConnect answers a SYN only after the host has reached its server, and refuses it
 // otherwise. A program that writes and exits therefore never reports a lost job as sent.
 func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
@@ -49,6 +57,10 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 		relay.Abort(outgoing)
 		return
 	}
+	window := int64(min(max(windowBudget/len(s.connectionSlots), minWindow), maxWindow))
+	endpoint.SocketOptions().SetSendBufferSize(window, true)
+	// The stack advertises half of its receive buffer.
+	endpoint.SocketOptions().SetReceiveBufferSize(2*window, true)
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(relay.KeepAlive.Idle)))
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(relay.KeepAlive.Interval)))

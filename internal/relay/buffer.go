@@ -3,12 +3,24 @@ package relay
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
-// bufferSize holds the largest UDP payload.
-const bufferSize = 64 << 10
+const (
+	// bufferSize holds the largest UDP payload.
+	bufferSize = 64 << 10
+	// A stream holds its buffer while its receiver is slow. Once maxLargeBuffers are in use
+	// (32 MiB), streams get smallBufferSize instead.
+	maxLargeBuffers = 512
+	smallBufferSize = 8 << 10
+)
 
-var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+var (
+	largeBufferPool = sync.Pool{New: func() any { return new(make([]byte, bufferSize)) }}
+	smallBufferPool = sync.Pool{New: func() any { return new(make([]byte, smallBufferSize)) }}
+	// largeBufferCount counts the buffers of largeBufferPool that are in use.
+	largeBufferCount atomic.Int64
+)
 
 // readWaiter is a connection that can wait for data without a buffer.
 type readWaiter interface {
@@ -18,17 +30,19 @@ type readWaiter interface {
 
 // readBuffer reads from a connection and, where the connection allows it, holds no memory while it waits.
 type readBuffer struct {
+	// isStream allows a buffer that is too small for a datagram.
+	isStream bool
 	// data is nil while no pooled buffer is held.
-	data *[bufferSize]byte
+	data *[]byte
 }
 
 // read returns data that is valid until the next call.
 func (b *readBuffer) read(conn net.Conn) ([]byte, error) {
+	b.release()
 	if data, isSocket, err := b.readSocket(conn); isSocket {
 		return data, err
 	}
 	if waiter, ok := conn.(readWaiter); ok {
-		b.release()
 		// Read reports the error, after any data that precedes it.
 		_ = waiter.WaitReadable()
 	}
@@ -38,15 +52,25 @@ func (b *readBuffer) read(conn net.Conn) ([]byte, error) {
 }
 
 func (b *readBuffer) acquire() []byte {
-	if b.data == nil {
-		b.data = bufferPool.Get().(*[bufferSize]byte)
+	switch {
+	case b.data != nil:
+	case b.isStream && largeBufferCount.Load() >= maxLargeBuffers:
+		b.data = smallBufferPool.Get().(*[]byte)
+	default:
+		largeBufferCount.Add(1)
+		b.data = largeBufferPool.Get().(*[]byte)
 	}
-	return b.data[:]
+	return *b.data
 }
 
 func (b *readBuffer) release() {
-	if b.data != nil {
-		bufferPool.Put(b.data)
-		b.data = nil
+	switch {
+	case b.data == nil:
+	case len(*b.data) == smallBufferSize:
+		smallBufferPool.Put(b.data)
+	default:
+		largeBufferCount.Add(-1)
+		largeBufferPool.Put(b.data)
 	}
+	b.data = nil
 }

@@ -102,7 +102,7 @@ type endpoint struct {
 // copyUntilEOF does not abort after a write error, because the opposite
 // direction may still hold a reply that destination sent before it closed.
 func copyUntilEOF(destination, source *endpoint) error {
-	var buffer readBuffer
+	buffer := readBuffer{isStream: true}
 	defer buffer.release()
 	for {
 		data, err := buffer.read(source.conn)

@@ -139,3 +139,20 @@ func TestPipeResetsServerWhenClientDiesWithBothDirectionsFull(t *testing.T) {
 	Abort(client)
 	requireWritesFail(t, server)
 }
+
+func TestBlockedStreamsShareLimitedLargeBuffers(t *testing.T) {
+	totalSize := 0
+	for range 4 * maxLargeBuffers {
+		buffer := &readBuffer{isStream: true}
+		totalSize += len(buffer.acquire())
+		defer buffer.release()
+	}
+	if limit := maxLargeBuffers * (bufferSize + 4*smallBufferSize); totalSize > limit {
+		t.Errorf("streams hold %d bytes, expected at most %d", totalSize, limit)
+	}
+	var datagrams readBuffer
+	defer datagrams.release()
+	if size := len(datagrams.acquire()); size != bufferSize {
+		t.Errorf("a datagram's buffer has %d bytes, expected %d", size, bufferSize)
+	}
+}

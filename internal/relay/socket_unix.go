@@ -40,7 +40,7 @@ func (b *readBuffer) readSocket(conn net.Conn) (data []byte, isSocket bool, err 
 	case byteCount == 0 && isStream:
 		return nil, true, io.EOF
 	}
-	return b.data[:byteCount], true, nil
+	return (*b.data)[:byteCount], true, nil
 }
 
 func isDisconnectedSocket(conn net.Conn) bool {
