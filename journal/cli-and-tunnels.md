@@ -2,7 +2,7 @@
 
 ## A reset must not look like EOF
 
-A proxy that closes normally after an error lets `curl` accept a truncated body that has no length. `tunnel.Pipe` therefore aborts both sides on a read error.
+A proxy that closes normally after an error lets `curl` accept a truncated body that has no length. `relay.Pipe` therefore aborts both sides on a read error.
 Two cases needed more than that:
 
 - Linux reports `ECONNRESET` to one system call. If a write gets it, the concurrent read returns EOF. On EOF the pipe asks `getpeername` whether the
@@ -18,6 +18,7 @@ and needs its own copy loop for the reason above, so it implements that subset d
 
 A passive check (withdraw after a client's dial fails) sends no traffic to the server, but sacrifices a client's connection for each failure. An active TCP connect
 every 2 s usually finds the dead server first, at the cost of empty connections in its log. The host does both: a failed client dial triggers a check at once.
+The empty connections turned out to be empty jobs on a printer. [hosts.md](hosts.md) has the check that replaced them.
 
 ## YAML output of 300,000 identities
 

@@ -191,7 +191,7 @@ func exchangeQuery(ctx context.Context, network string, server netip.AddrPort, q
 		return nil
 	}
 	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Conn.Close() })()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	reply, _, err := client.ExchangeWithConnContext(ctx, query, conn)
 	if err != nil {
 		return nil

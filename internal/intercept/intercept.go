@@ -159,7 +159,9 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc) error {
 	defer stopDNS()
 	group.Go(stack.ReadPackets)
 	group.Go(func() error {
+		// Resets must reach the programs before the device vanishes.
 		defer t.Close()
+		defer stack.Close()
 		defer stack.WaitForConnections()
 		return t.maintainSystem(ctx)
 	})

@@ -119,7 +119,7 @@ func (s *packetStack) ReadPackets() error {
 		case err == nil:
 			s.deliverPacket(packet)
 		case s.ctx.Err() != nil:
-			return nil
+			return nil //nolint:nilerr // The device is closed after ctx ends.
 		default:
 			return fmt.Errorf("read the TUN device: %w", err)
 		}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
@@ -13,12 +13,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
 )
 
-const (
-	// connectTimeout is half of a dial's default timeout, which leaves time for another host.
-	connectTimeout = 5 * time.Second
-	// maxConnections is just below the 28,232 ephemeral ports that Linux has for one target.
-	maxConnections = 28000
-)
+// connectTimeout is half of a dial's default timeout, which leaves time for another host.
+const connectTimeout = 5 * time.Second
 
 // Conn is an incoming overlay connection that awaits Confirm or Reject.
 // Pipe also uses its Abort, CloseWrite and WaitReadable methods if it has them.
@@ -67,24 +63,18 @@ type Backend struct {
 	// target is zero if options.Forward is set, and forwarding is nil otherwise.
 	target     address.Target
 	forwarding *forwarding
-	capacity   int
+	admission  admission
 	// connectFailures starts a health check before the interval has elapsed.
 	connectFailures chan struct{}
-
-	// mutex guards the fields below. No other lock is taken under it.
-	mutex sync.Mutex
-	// admittedCount is the sum of admittedByCaller, which includes connections that are still connecting.
-	admittedCount    int
-	admittedByCaller map[string]int
 	// establishedCount counts the connections that the server has accepted and that are still open.
-	establishedCount int
+	establishedCount atomic.Int64
 }
 
 // NewBackend returns an error if options.Target is invalid.
 func NewBackend(options Options) (*Backend, error) {
 	backend := &Backend{
-		options: options, capacity: getDescriptorLimit(maxConnections),
-		connectFailures: make(chan struct{}, 1), admittedByCaller: map[string]int{},
+		options: options, connectFailures: make(chan struct{}, 1),
+		admission: admission{maxOpen: getDescriptorLimit(maxPorts), maxClosed: maxPorts},
 	}
 	if options.Forward {
 		if options.Target != "" || options.GetRanges == nil {
@@ -104,16 +94,21 @@ func NewBackend(options Options) (*Backend, error) {
 // Otherwise it rejects client, having delivered nothing. The end of ctx aborts both.
 // The result is for logging: both ends have already been told.
 func (b *Backend) Serve(ctx context.Context, client Conn) error {
-	if !b.admit(client.PeerName()) {
-		return reject(client, apierror.New(apierror.Overloaded, "identity=%q has its share of the host's limit=%d connections", client.PeerName(), b.capacity))
+	target, err := b.selectTarget(client)
+	if err == nil {
+		err = b.admission.admit(client.PeerName(), target.Address)
 	}
-	defer b.release(client.PeerName())
-	server, err := b.connect(ctx, client)
 	if err != nil {
 		return reject(client, err)
 	}
-	b.addEstablished(1)
-	defer b.addEstablished(-1)
+	holdsPort := false
+	defer func() { b.admission.release(client.PeerName(), target.Address, holdsPort) }()
+	server, err := b.connect(ctx, client, target)
+	if err != nil {
+		return reject(client, err)
+	}
+	b.establishedCount.Add(1)
+	defer b.establishedCount.Add(-1)
 	abort := func() {
 		Abort(server)
 		Abort(client)
@@ -141,7 +136,9 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 	if client.Network() == address.UDP {
 		return pipeDatagrams(client, server, header)
 	}
-	return Pipe(client, server)
+	clientEndedFirst, err := runPipe(client, server)
+	holdsPort = clientEndedFirst && hasTimeWait(server)
+	return err
 }
 
 // ErrNotServed matches the result of Serve for a client that it rejected.
@@ -152,44 +149,9 @@ func reject(client Conn, cause error) error {
 	return fmt.Errorf("%w: %w", ErrNotServed, cause)
 }
 
-// admit lets a caller hold twice as many connections as remain free, so that one caller cannot take all.
-func (b *Backend) admit(caller string) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.admittedByCaller[caller] >= 2*(b.capacity-b.admittedCount) {
-		return false
-	}
-	b.admittedByCaller[caller]++
-	b.admittedCount++
-	return true
-}
+func (b *Backend) hasEstablished() bool { return b.establishedCount.Load() > 0 }
 
-func (b *Backend) release(caller string) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.admittedCount--
-	if b.admittedByCaller[caller]--; b.admittedByCaller[caller] == 0 {
-		delete(b.admittedByCaller, caller)
-	}
-}
-
-func (b *Backend) addEstablished(delta int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.establishedCount += delta
-}
-
-func (b *Backend) hasEstablished() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.establishedCount > 0
-}
-
-func (b *Backend) connect(ctx context.Context, client Conn) (net.Conn, error) {
-	target, err := b.selectTarget(client)
-	if err != nil {
-		return nil, err
-	}
+func (b *Backend) connect(ctx context.Context, client Conn, target address.Target) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -151,8 +152,8 @@ func TestResetReachesServerThatDoesNotRead(t *testing.T) {
 
 func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	backend := mustSucceed(NewBackend(Options{Target: listenLoopback(t).Addr().String()}))
-	backend.capacity = 9
-	for index := range backend.capacity {
+	backend.admission.maxOpen = 9
+	for index := range backend.admission.maxOpen {
 		if _, err := dialBackend(t, backend, &fakeConn{network: "tcp", caller: "first"}); errors.Is(err, apierror.Overloaded) != (index >= 6) {
 			t.Fatalf("dial %d = %v, expected OVERLOADED from dial 6 on", index, err)
 		}
@@ -160,6 +161,24 @@ func TestOneCallerCannotTakeEveryConnection(t *testing.T) {
 	if _, err := dialBackend(t, backend, &fakeConn{network: "tcp", caller: "second"}); err != nil {
 		t.Errorf("another caller's dial = %v, expected nil", err)
 	}
+}
+
+func TestOneCallerCannotLeaveEveryPortInTimeWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := admission{maxOpen: 100, maxClosed: 10}
+		countConnects := func(caller, target string) (count int) {
+			for ; limits.admit(caller, target) == nil; count++ {
+				limits.release(caller, target, true)
+			}
+			return count
+		}
+		counts := []int{countConnects("first", "a:1"), countConnects("second", "a:1"), countConnects("first", "b:1")}
+		time.Sleep(timeWaitDuration + time.Second)
+		counts = append(counts, countConnects("first", "a:1"))
+		if expected := []int{5, 3, 5, 5}; !slices.Equal(counts, expected) {
+			t.Errorf("connects = %v, expected %v", counts, expected)
+		}
+	})
 }
 
 func watchHealth(t *testing.T, backend *Backend) <-chan error {

@@ -29,6 +29,12 @@ type resetNotifier interface{ Done() <-chan struct{} }
 // aborts both, so that an application never mistakes a truncated stream for a
 // complete one. Pipe returns nil only if both directions ended with EOF.
 func Pipe(a, b net.Conn) error {
+	_, err := runPipe(a, b)
+	return err
+}
+
+// runPipe is Pipe that also reports whether the first direction to end was the one from a, with EOF.
+func runPipe(a, b net.Conn) (aEndedFirst bool, err error) {
 	SetResetOnClose(a, true)
 	SetResetOnClose(b, true)
 	first, second := &endpoint{conn: a}, &endpoint{conn: b}
@@ -38,7 +44,6 @@ func Pipe(a, b net.Conn) error {
 
 	// A direction that is blocked in a write cannot see that its source was reset.
 	firstReset, secondReset := getResetChannel(a), getResetChannel(b)
-	var err error
 	for remaining := 2; remaining > 0; {
 		select {
 		case result := <-results:
@@ -54,7 +59,7 @@ func Pipe(a, b net.Conn) error {
 	}
 	first.close()
 	second.close()
-	return err
+	return second.closesFirst, err
 }
 
 // getResetChannel returns nil if conn has none.
@@ -94,6 +99,10 @@ type endpoint struct {
 	isDraining atomic.Bool
 	// isComplete is set once every byte for conn has been written to it.
 	isComplete atomic.Bool
+	// hasEnded is set once conn has returned EOF.
+	hasEnded atomic.Bool
+	// closesFirst is set if conn was half-closed before hasEnded. It is valid once both directions have ended.
+	closesFirst bool
 	// writeMutex is held during each Write and guards writeError.
 	writeMutex sync.Mutex
 	writeError error
@@ -114,6 +123,8 @@ func copyUntilEOF(destination, source *endpoint) error {
 		}
 		if errors.Is(err, io.EOF) {
 			if err = source.checkReset(); err == nil {
+				source.hasEnded.Store(true)
+				destination.closesFirst = !destination.hasEnded.Load()
 				err = closeWrite(destination.conn)
 				destination.isComplete.Store(true)
 				return err

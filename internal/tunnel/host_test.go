@@ -118,7 +118,9 @@ func TestHostResetsConnectionsAfterDrainTimeout(t *testing.T) {
 	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("ReadAll error = %v, expected ECONNRESET", err)
 	}
-	<-result
+	if err := <-result; err != nil {
+		t.Errorf("Host = %v, expected nil", err)
+	}
 }
 
 func TestHostFailsOnlyWhenNoServiceCanBeBound(t *testing.T) {
