@@ -52,6 +52,23 @@ The figures are single runs with seed 1. The router changed between the two runs
 | The transport's 10 s handshake timeout suits a host | In the same scenario 2 of 6 hosts dialed just as their router restarted, got no reset, and bound 10 s late. | A host's handshake with a preferred router gets 250 ms plus four round trips, and four times that on each retry. Clients keep the long timeout, because abandoned handshakes would feed a login storm. |
 | A forbidden router can be retried with the usual backoff | A client cannot test a router without moving there. It changed its ingress 62 times in 5 simulated minutes. | It avoids the router for 5 minutes, unless nothing else is left. A host's bind is a harmless test, so hosts keep the backoff. |
 
+## The loss of a region
+
+`region-loss.yaml`, seed 21, warm connects, one run for each row on a busy machine. The simulator repeats a request after `OUTCOME_UNKNOWN`.
+
+| Change | Failed | `after_fire` p99 / p99.9 | `after_return` p99 |
+|---|---|---|---|
+| None (another machine) | 254 | never | 2.3 s |
+| A silent dial resolves its listener, and gives up at once if that is unlisted and another exists. A better router must pass a trial Resolve before it becomes the ingress. Offers are dropped with the ingress. | 41 | 7.4 s / never | 79 ms |
+| Tickets mark a listener whose egresses are all offline (`is_retained`). A Resolve is overdue after 60 ms, not 250. | 0 | 2.4 s / 5.5 s | 72 ms |
+
+A cold connect with a dead first router fell from 454 to 303 ms (p50), because the second is tried after 100 ms, not 250.
+
+The goal of 400 ms at p99.9 is missed. A connect that meets only a dead ingress takes at most 350 ms. But 1.4% had sent early data toward a host that died, and
+a controller needs up to 5 s to declare routers offline when their neighbors died too. Giving up on suspicion would save about 3 s, and would report
+`OUTCOME_UNKNOWN` for a host whose routers only paused. No detector reaches 400 ms without that error. An application that knows its request to be
+idempotent can use a deadline, or a plain `Dial`.
+
 ## What a router is trusted with
 
 - A relayed directory is not signed. The device takes router addresses from it and adds controller addresses, but drops none of the latter and

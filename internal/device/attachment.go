@@ -79,6 +79,9 @@ type Attachment struct {
 	// isDraining and hasController are from the last Welcome. needsController
 	// says that a request that cannot wait has failed for want of one.
 	isDraining, hasController, needsController bool
+	// trial spaces the resolves that test a better router before it becomes the ingress.
+	trial          retry
+	hasPassedTrial bool
 	// tokenSerial is the session.serial of the token that the router holds.
 	tokenSerial uint32
 
@@ -252,7 +255,12 @@ func (a *Attachment) sendRequest(now clock.Instant, message *wirev1.DeviceMessag
 	deadline := now.Add(requestTimeout << a.timeoutDoublings)
 	a.requests.Set(message.RequestId, &request{id: message.RequestId, deadline: deadline, followsIngress: followsIngress, handle: handle})
 	a.sendMessage(message)
-	a.expectBy(now, now.Add(connectStagger))
+	delay := connectStagger
+	if message.GetResolve() != nil {
+		// The router's cache usually answers.
+		delay = a.detector.Latency.Timeout(overdueMargin)
+	}
+	a.expectBy(now, now.Add(delay))
 }
 
 func (a *Attachment) finishRequest(now clock.Instant, pending *request, reply *wirev1.EdgeMessage, err error) {

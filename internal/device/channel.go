@@ -82,6 +82,9 @@ func (c *Channel) machine() *Machine { return c.remote.target.machine }
 
 func (c *Channel) isDetached() bool { return c.attachment == nil }
 
+// isSilent reports whether the stream is a dial whose open is overdue.
+func (c *Channel) isSilent() bool { return c.dial != nil && c.dial.isSilent && !c.isAnswered }
+
 // attach opens a circuit through a, and returns the expected round trip to the listener.
 func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	c.closeCircuit(nil)
@@ -149,6 +152,7 @@ func (c *Channel) HandleAccept(clock.Instant) {
 	c.dial = nil
 	d.channel = nil
 	d.target.retry.reset()
+	d.target.machine.selection.trialService = d.Service
 	d.finish(c, nil)
 }
 

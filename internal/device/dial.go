@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -13,11 +12,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	maxServiceNameSize = 1024
-	// answerTimeout is how long, beyond its round trips, a listener may leave an open unanswered before another is preferred.
-	answerTimeout = 500 * time.Millisecond
-)
+const maxServiceNameSize = 1024
 
 // DialRequest describes a new stream.
 type DialRequest struct {
@@ -42,8 +37,8 @@ type dial struct {
 	channel *Channel
 	// timer runs while channel is unanswered.
 	timer clock.Timer
-	// absentAt is when the listener of an unanswered channel was last offered, or 0.
-	absentAt clock.Instant
+	// isSilent says that the answer to the open of channel is overdue.
+	isSilent bool
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have.
 	excluded    []ids.Binding
 	awaitsOffer bool
@@ -196,15 +191,15 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	channel.stream = stream
 	channel.remote = t.addStream(listener)
 	d.channel = channel
-	d.absentAt = 0
+	d.isSilent = false
 	ingress := m.selection.ingress
 	ingress.presentToken()
 	if t.isOutranked(listener) {
 		// This keeps the ingress from refusing the listener for its rank.
-		m.sendResolve(now, &wirev1.Resolve{Service: t.name, Binding: uint64(listener.binding)}, func(clock.Instant, *wirev1.Offer, error) {})
+		m.sendResolve(now, ingress, &wirev1.Resolve{Service: t.name, Binding: uint64(listener.binding)}, func(clock.Instant, *wirev1.Offer, error) {})
 	}
 	roundTrip := channel.attach(now, ingress)
-	m.config.Timers.Schedule(&d.timer, now.Add((answerTimeout+3*roundTrip)<<min(d.timeoutCount, maxRequestDoublings)))
+	m.config.Timers.Schedule(&d.timer, now.Add((connectStagger+3*roundTrip)<<min(d.timeoutCount, maxRequestDoublings)))
 	t.recordUse(now)
 	return nil
 }
@@ -216,28 +211,25 @@ func (d *dial) handleTimeout(now clock.Instant) {
 }
 
 // handleSilence makes new dials prefer other listeners, and keeps the offer current. A dial without
-// early data moves if there is another listener. Any dial gives up on one that is offline.
+// early data moves if there is another listener. One with early data gives up only on an offline one.
 func (d *dial) handleSilence(now clock.Instant, cause error) {
 	t := d.target
 	m := t.machine
 	binding := d.channel.remote.binding
 	d.err = cause
-	listener := t.findOffered(binding)
-	if listener != nil {
+	d.isSilent = true
+	if listener := t.findOffered(binding); listener != nil {
 		listener.avoidedUntil = now.Add(settleTime)
 	}
-	if listener != nil || d.absentAt == 0 {
-		d.absentAt = now
-	}
-	isReplaceable := listener == nil || t.selectListener(now, append(slices.Clip(d.excluded), binding)) != nil
-	if (len(d.EarlyData) == 0 && isReplaceable) || now.Sub(d.absentAt) >= openAbsenceTimeout {
+	if len(d.EarlyData) == 0 && t.selectListener(now, append(slices.Clip(d.excluded), binding)) != nil {
 		d.channel.stream.Fail(now, cause)
 		return
 	}
-	if m.canOpen() && !t.retry.isPending && now.Sub(t.resolvedAt) >= minOfferAge {
-		t.resolve(now, false)
-	}
 	m.config.Timers.Schedule(&d.timer, now.Add(connectStagger))
+	if !d.channel.isDetached() {
+		d.channel.requestCircuit()
+		m.invalidate(now)
+	}
 }
 
 // handleFailure runs when the stream of d.channel ends before a host has accepted it.

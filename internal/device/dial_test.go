@@ -165,6 +165,11 @@ func TestEarlyDataSurvivesIngressOnce(t *testing.T) {
 }
 
 func TestOnlyPlainDialLeavesSilentHost(t *testing.T) {
+	t.Run("unlisted", func(t *testing.T) { testSilentHost(t, routerRefusing) })
+	t.Run("retained", func(t *testing.T) { testSilentHost(t, routerUnreachable) })
+}
+
+func testSilentHost(t *testing.T, offlineState routerState) {
 	n := newTestNetwork(t, lan, lan)
 	n.startHost("edge-2")
 	standby := n.startHost("edge-1")
@@ -173,10 +178,13 @@ func TestOnlyPlainDialLeavesSilentHost(t *testing.T) {
 	if _, elapsed, err := plain.tryDial(""); err != nil || elapsed > time.Second {
 		t.Errorf("error=%v after %s, expected the standby within 1s", err, elapsed)
 	}
-	n.schedule(time.Second, func() { n.setState(n.routers[1], routerRefusing) })
+	if len(standby.accepted) != 1 {
+		t.Fatalf("accept_count=%d, expected 1", len(standby.accepted))
+	}
+	n.schedule(5*time.Second, func() { n.setState(n.routers[1], offlineState) })
 	_, elapsed, err := early.tryDial("pay once")
-	if !errors.Is(err, apierror.OutcomeUnknown) || elapsed > 6*time.Second || len(standby.accepted) != 1 {
-		t.Errorf("error=%v after %s with accept_count=%d, expected OUTCOME_UNKNOWN soon after the host has been offline for 3s", err, elapsed, len(standby.accepted))
+	if !errors.Is(err, apierror.OutcomeUnknown) || elapsed < 5*time.Second || elapsed > 5500*time.Millisecond || len(standby.accepted) != 1 {
+		t.Errorf("error=%v after %s with accept_count=%d, expected OUTCOME_UNKNOWN just after the host is known to be offline", err, elapsed, len(standby.accepted))
 	}
 }
 

@@ -1,12 +1,14 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -39,6 +41,8 @@ type selection struct {
 	reconnectAt, surveyAt clock.Instant
 	// forbiddenAt is when policy last refused a router, or 0.
 	forbiddenAt clock.Instant
+	// trialService is the service of the last accepted dial.
+	trialService string
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
 	pinned string
 	roams  waitList
@@ -144,7 +148,7 @@ func (m *Machine) selectIngress(now clock.Instant) *Attachment {
 	case current.isHealthy(now):
 		// The router confirms the session and fetches its tickets meanwhile.
 		best.presentToken()
-		if !best.hasController || best.isSuspect || !m.hasReached(now, best.healthyAt.Add(settleTime)) {
+		if !best.hasController || best.isSuspect || !m.hasReached(now, best.healthyAt.Add(settleTime)) || !m.runTrial(now, best) {
 			return nil
 		}
 	case current.isSuspect && best.detector.ReceivedAt() < current.suspectAt:
@@ -153,6 +157,24 @@ func (m *Machine) selectIngress(now clock.Instant) *Attachment {
 		return nil
 	}
 	return best
+}
+
+// runTrial reports whether a has offered a listener of the last service that the device has
+// reached. A router that has just started may lack links. After maxRetryDelay the service is blamed.
+func (m *Machine) runTrial(now clock.Instant, a *Attachment) (hasPassed bool) {
+	service := m.selection.trialService
+	if a.hasPassedTrial || service == "" || !m.hasToken() || m.hasReached(now, a.healthyAt.Add(maxRetryDelay)) {
+		return true
+	}
+	if !a.trial.isDue(m, now, false) {
+		return false
+	}
+	a.trial.isPending = true
+	m.sendResolve(now, a, &wirev1.Resolve{Service: service}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		a.hasPassedTrial = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool { return listener.Weight > 0 })
+		a.trial.finish(m, now, cmp.Or[error](err, apierror.NoPath))
+	})
+	return false
 }
 
 // selectFirstIngress waits for a better router that is about to be ready, and accepts an unhealthy one last.
@@ -177,6 +199,7 @@ func (m *Machine) adoptIngress(now clock.Instant, next *Attachment) {
 	s := &m.selection
 	previous := s.ingress
 	s.ingress = next
+	next.hasPassedTrial = false
 	if s.hasHadIngress {
 		m.stats.IngressChanges++
 	}
@@ -194,8 +217,10 @@ func (m *Machine) adoptIngress(now clock.Instant, next *Attachment) {
 	for _, moving := range m.movingRemotes.Values() {
 		moving.retry.foregroundAt = now
 	}
-	for _, active := range m.activeTargets.Values() {
-		active.retry.foregroundAt = now
+	for _, each := range m.targets.Values() {
+		// Each ingress ranks the listeners by its own distance.
+		each.offered = nil
+		each.retry.foregroundAt = now
 	}
 }
 

@@ -185,7 +185,7 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 		}
 	}
 	isComplete := healthyCount >= l.options.RouterCount || expectedCount+m.selection.expectedCount == 0
-	if l.started != nil && l.firstBoundAt != 0 && (isComplete || m.hasReached(now, l.firstBoundAt.Add(answerTimeout))) {
+	if l.started != nil && l.firstBoundAt != 0 && (isComplete || m.hasReached(now, l.firstBoundAt.Add(2*connectStagger))) {
 		l.reportStart(l, nil)
 	}
 }

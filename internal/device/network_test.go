@@ -47,7 +47,7 @@ type testRouter struct {
 	// held holds what the router does once it is up.
 	held []func()
 	// lacksController also follows testController.isDown.
-	lacksController, isForbidden bool
+	lacksController, lacksLinks, isForbidden bool
 }
 
 func newTestNetwork(t *testing.T, roundTrips ...time.Duration) *testNetwork {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -18,7 +17,7 @@ const (
 	// maxDetachedTime is how long a stream waits for a circuit.
 	maxDetachedTime = time.Minute
 	// A stream waits streamAbsenceTimeout for a listener that is offline, and
-	// early data that may have reached it waits openAbsenceTimeout.
+	// early data that may have reached it waits openAbsenceTimeout if the service has no other.
 	streamAbsenceTimeout = 15 * time.Second
 	openAbsenceTimeout   = 3 * time.Second
 )
@@ -34,14 +33,16 @@ type remote struct {
 	roundTrip   time.Duration
 	streamCount int
 
-	// moving holds the streams that have no circuit, or one through a former ingress.
+	// moving holds the streams that have no circuit or one through a former ingress,
+	// and the silent dials, which need to know whether the listener is still online.
 	moving ordered.Map[*Channel, *Channel]
 	// retry spaces the resolves. Only an answer from the listener resets it.
 	retry retry
 	// lossCause is why the last circuit ended.
 	lossCause error
-	// absentAt is when a resolve first found the listener offline, or 0.
-	absentAt clock.Instant
+	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
+	absentAt     clock.Instant
+	absenceCause error
 	// hasRefusedToken says that the last resolve caused a login.
 	hasRefusedToken bool
 }
@@ -54,6 +55,7 @@ func (t *target) addStream(listener *offeredListener) *remote {
 		t.remotes.Set(r.binding, r)
 	}
 	r.roundTrip = listener.roundTrip
+	r.absentAt = 0
 	r.streamCount++
 	return r
 }
@@ -97,16 +99,17 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	ingress := m.selection.ingress
 	isForeground := false
 	for _, channel := range r.moving.CloneValues() {
+		isWaiting := channel.isDetached() || channel.isSilent()
 		switch {
-		case !channel.isDetached() && channel.attachment == ingress:
+		case !isWaiting && channel.attachment == ingress:
 			r.removeMoving(channel)
-		case !channel.isDetached():
+		case !isWaiting:
 			isForeground = isForeground || !channel.attachment.isHealthy(now)
-		case m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
+		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout(now))):
+			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
+		case channel.isDetached() && m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
 			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
 			channel.stream.Fail(now, m.joinLastError(cause, cmp.Or(r.retry.err, r.lossCause)))
-		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
-			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.retry.err))
 		default:
 			// An offline host has every device's streams waiting for it, so they ask rarely.
 			isForeground = isForeground || r.absentAt == 0
@@ -119,10 +122,14 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	serial := m.session.serial
 	r.retry.isPending = true
 	resolve := &wirev1.Resolve{Service: r.target.name, Binding: uint64(r.binding)}
-	m.sendResolve(now, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	m.sendResolve(now, ingress, resolve, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		r.retry.isPending = false
+		if errors.Is(err, apierror.NoTerminator) {
+			r.target.offered = nil
+		}
 		if err == nil {
-			err = r.resume(now, ingress, offer)
+			r.target.acceptOffer(now, offer, serial, false)
+			err = r.resume(now, ingress)
 		}
 		if err != nil && !errors.Is(err, errMoved) {
 			ingress.requireController(now, err)
@@ -131,19 +138,19 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	})
 }
 
-func (r *remote) resume(now clock.Instant, ingress *Attachment, offer *wirev1.Offer) error {
-	index := slices.IndexFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool {
-		return ids.Binding(listener.Binding) == r.binding
-	})
-	if index < 0 {
+func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
+	listener := r.target.findOffered(r.binding)
+	if listener == nil {
 		return apierror.New(apierror.NoTerminator, "host_id=%d of service %q is offline", r.hostID, r.target.name)
 	}
-	r.roundTrip = time.Duration(offer.Listeners[index].RoundTripUs) * time.Microsecond
+	r.roundTrip = listener.roundTrip
 	r.absentAt = 0
 	r.hasRefusedToken = false
 	for _, channel := range r.moving.CloneValues() {
 		r.removeMoving(channel)
-		if channel.attachment != ingress {
+		if listener.isRetained && channel.dial != nil && !channel.isAnswered && r.hasAlternative(now) {
+			channel.stream.Fail(now, apierror.New(apierror.NoPath, "every router of host_id=%d of service %q is offline", r.hostID, r.target.name))
+		} else if channel.attachment != ingress {
 			channel.attach(now, ingress)
 		}
 	}
@@ -165,15 +172,22 @@ func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error)
 	}
 	if errors.Is(err, apierror.NoTerminator) {
 		r.absentAt = cmp.Or(r.absentAt, now)
+		r.absenceCause = err
 	}
 }
 
+// hasAlternative reports whether another listener could serve a dial that gives up on this one.
+func (r *remote) hasAlternative(now clock.Instant) bool {
+	other := r.target.selectListener(now, []ids.Binding{r.binding})
+	return other != nil && !other.isRetained
+}
+
 // selectAbsenceTimeout returns how long the stream waits for a listener that is offline.
-func (c *Channel) selectAbsenceTimeout() time.Duration {
+func (c *Channel) selectAbsenceTimeout(now clock.Instant) time.Duration {
 	switch {
 	case c.dial == nil:
 		return streamAbsenceTimeout
-	case len(c.dial.EarlyData) > 0:
+	case len(c.dial.EarlyData) > 0 && !c.remote.hasAlternative(now):
 		return openAbsenceTimeout
 	}
 	return 0

@@ -198,6 +198,9 @@ func (n *testNetwork) decide(c *testConn, message *wirev1.DeviceMessage) *wirev1
 	case *wirev1.DeviceMessage_Bind:
 		return n.bind(c, body.Bind)
 	case *wirev1.DeviceMessage_Resolve:
+		if c.router.lacksLinks {
+			return newErrorMessage(apierror.NoPath)
+		}
 		return n.offer(c.device.Credentials(), body.Resolve)
 	case *wirev1.DeviceMessage_Lookup:
 		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: &wirev1.LookupReply{View: must(proto.Marshal(n.directory))}}}
@@ -248,7 +251,7 @@ func (n *testNetwork) offer(credentials *pki.Credentials, resolve *wirev1.Resolv
 	offer := &wirev1.Offer{ServiceId: testServiceID, Index: n.index}
 	for _, bound := range n.terminators {
 		if !slices.ContainsFunc(offer.Listeners, func(listed *wirev1.OfferedListener) bool { return ids.Binding(listed.Binding) == bound.binding }) {
-			offer.Listeners = append(offer.Listeners, &wirev1.OfferedListener{Binding: uint64(bound.binding), Statement: bound.statement, Weight: 1, Rank: uint32(len(offer.Listeners))})
+			offer.Listeners = append(offer.Listeners, &wirev1.OfferedListener{Binding: uint64(bound.binding), Statement: bound.statement, Weight: 1, Rank: uint32(len(offer.Listeners)), IsRetained: bound.conn.router.state == routerUnreachable})
 		}
 	}
 	if resolve.SkipCache && !n.listsService {

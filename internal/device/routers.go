@@ -15,6 +15,8 @@ import (
 const (
 	// connectStagger is how long a router may take, beyond its round trips, before others are tried beside it.
 	connectStagger = 250 * time.Millisecond
+	// firstStagger replaces it for a TCP connection while the device has no router that may only be paused.
+	firstStagger = 100 * time.Millisecond
 	// Each router that cannot be reached lets staggerGrowth more be tried at once.
 	staggerGrowth = 3
 	// connectTimeout applies to a router whose round trip is unknown or may have grown.
@@ -272,9 +274,9 @@ func (m *Machine) saveRouterOrder(bestCount int) {
 }
 
 func (m *Machine) connect(now clock.Instant, r *router, isPolled bool) {
-	window := connectStagger + r.roundTrip
+	window := firstStagger + r.roundTrip
 	if slices.ContainsFunc(m.selection.attachments, func(a *Attachment) bool { return a.isSuspect }) {
-		window = stretchWindow(window, m.countLate(now)-1)
+		window = stretchWindow(connectStagger+r.roundTrip, m.countLate(now)-1)
 	}
 	r.attachment = &Attachment{machine: m, router: r, isPolled: isPolled, expectedBy: now.Add(window)}
 	r.attemptCount++

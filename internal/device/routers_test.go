@@ -140,6 +140,21 @@ func TestPrefersNearestRouterAndReturns(t *testing.T) {
 	}
 }
 
+func TestReturnsOnlyToRouterThatCanServe(t *testing.T) {
+	n := newTestNetwork(t, lan, lan)
+	n.startHost("edge-2")
+	n.routers[0].state = routerRefusing
+	device := n.newDevice(nil, "edge-1", "edge-2")
+	device.dial()
+	n.routers[0].lacksLinks = true
+	n.setState(n.routers[0], routerUp)
+	if n.runFor(10 * time.Second); device.Stats().IngressChanges != 0 {
+		t.Fatal("the device moved to a router that has no links")
+	}
+	n.routers[0].lacksLinks = false
+	n.expectWithin(15*time.Second, "the ingress is edge-1", func() bool { return device.Router() == "edge-1" })
+}
+
 func TestLeavesRouterThatCannotServe(t *testing.T) {
 	for name, impair := range map[string]func(*testRouter){
 		"no controller": func(r *testRouter) { r.lacksController = true },

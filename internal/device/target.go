@@ -56,6 +56,8 @@ type offeredListener struct {
 	// encoded is the signed statement, and statement is nil until it has been verified.
 	encoded   unique.Handle[string]
 	statement *wirev1.ListenerStatement
+	// isRetained says that the listener has no live egress.
+	isRetained bool
 	// avoidedUntil is set when the listener leaves an open unanswered.
 	avoidedUntil clock.Instant
 }
@@ -157,11 +159,11 @@ func (t *target) requestOffer(now clock.Instant, cause error) {
 	}
 }
 
-func (m *Machine) sendResolve(now clock.Instant, resolve *wirev1.Resolve, handle func(now clock.Instant, offer *wirev1.Offer, err error)) {
+func (m *Machine) sendResolve(now clock.Instant, a *Attachment, resolve *wirev1.Resolve, handle func(now clock.Instant, offer *wirev1.Offer, err error)) {
 	m.stats.Resolves++
 	resolve.MinIndex = m.knownIndex
 	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Resolve{Resolve: resolve}}
-	m.selection.ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+	a.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		m.knownIndex = max(m.knownIndex, reply.GetOffer().GetIndex())
 		handle(now, reply.GetOffer(), err)
 	})
@@ -179,7 +181,7 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	t.retry.isPending = true
 	t.resolvedAt = now
 	t.skipsCache = false
-	m.sendResolve(now, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+	m.sendResolve(now, ingress, &wirev1.Resolve{Service: t.name, SkipCache: skipsCache}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		t.retry.isPending = false
 		if errors.Is(err, apierror.NoTerminator) {
 			t.offered = nil
@@ -216,7 +218,7 @@ func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint
 	offered := make([]offeredListener, len(offer.GetListeners()))
 	for index, entry := range offer.GetListeners() {
 		listener := offeredListener{
-			binding: ids.Binding(entry.Binding), rank: entry.Rank, weight: entry.Weight,
+			binding: ids.Binding(entry.Binding), rank: entry.Rank, weight: entry.Weight, isRetained: entry.IsRetained,
 			roundTrip: time.Duration(entry.RoundTripUs) * time.Microsecond, encoded: unique.Make(string(entry.Statement)),
 		}
 		if known := t.findOffered(listener.binding); known != nil {

@@ -146,7 +146,9 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	}
 	// A statement that is reused expires a little before the deadline.
 	ticket.ExpiryMs = min(ticket.ExpiryMs, statement.ExpiryMs)
-	ticket.Listeners = append(ticket.Listeners, b.describeListener(member, egresses, statement, rank))
+	listed := b.describeListener(member, egresses, statement, rank)
+	listed.IsRetained = !isPresent
+	ticket.Listeners = append(ticket.Listeners, listed)
 	return nil
 }
 

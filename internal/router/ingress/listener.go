@@ -38,7 +38,9 @@ type listener struct {
 	// passes are in the order of routes.key.
 	passes [2][]byte
 	// isListed says that the service's current ticket lists the listener.
-	isListed     bool
+	isListed bool
+	// isRetained says that the ticket knows no live egress, and that no frame has arrived since.
+	isRetained   bool
 	circuitCount int
 	// awaitedSince is when the oldest open, repair or probe left that nothing has followed, or 0.
 	awaitedSince clock.Instant
@@ -84,6 +86,7 @@ func (t *Ingress) storeListener(owner *service, listed *wirev1.TicketListener) *
 	stored.weight = listed.Weight
 	stored.statement = listed.Statement
 	stored.isListed = true
+	stored.isRetained = listed.IsRetained
 	return stored
 }
 
@@ -173,6 +176,7 @@ func (t *Ingress) awaitListener(now clock.Instant, target *listener) {
 // recordArrival records a frame from the listener, and returns the index of the route with path, or -1.
 func (t *Ingress) recordArrival(now clock.Instant, source *listener, path protocol.Path) int {
 	source.awaitedSince = 0
+	source.isRetained = false
 	index := source.routes.findPath(path)
 	if index < 0 {
 		source.absentSince = [2]clock.Instant{}

@@ -93,12 +93,12 @@ func (t *Ingress) canOffer(now clock.Instant, cached *service, binding ids.Bindi
 func (t *Ingress) newOffer(now clock.Instant, client *Client, cached *service) *wirev1.Offer {
 	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, client.session.index)}
 	for _, offered := range cached.listeners {
+		if !t.isReachable(offered) {
+			continue
+		}
 		entry := &wirev1.OfferedListener{
 			Binding: uint64(offered.binding), Statement: offered.statement, Rank: t.rankListener(now, offered), Weight: offered.weight,
-			RoundTripUs: uint32(offered.routes.findLongestRoundTrip().Microseconds()),
-		}
-		if entry.Rank == unusableRank {
-			entry.Weight = 0
+			RoundTripUs: uint32(offered.routes.findLongestRoundTrip().Microseconds()), IsRetained: offered.isRetained,
 		}
 		offer.Listeners = append(offer.Listeners, entry)
 	}

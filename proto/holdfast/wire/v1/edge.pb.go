@@ -911,7 +911,9 @@ type OfferedListener struct {
 	Rank      uint32 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	Weight    uint32 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	// From the ingress to the egress on the slower route, without queueing.
-	RoundTripUs   uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	RoundTripUs uint32 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// As in TicketListener, and the ingress has not heard the listener since.
+	IsRetained    bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *OfferedListener) GetRoundTripUs() uint32 {
 		return x.RoundTripUs
 	}
 	return 0
+}
+
+func (x *OfferedListener) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 // Unbind withdraws a terminator. From a host, it leaves the listener's circuits open.
@@ -1397,13 +1406,15 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
 	"\tlisteners\x18\x02 \x03(\v2!.holdfast.wire.v1.OfferedListenerR\tlisteners\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\fR\x05grant\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x99\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xba\x01\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\"\n" +
-	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\"\x8e\x01\n" +
+	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12\x1f\n" +
+	"\vis_retained\x18\x14 \x01(\bR\n" +
+	"isRetained\"\x8e\x01\n" +
 	"\x06Unbind\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorR\x05error\x12\x1f\n" +

@@ -417,6 +417,7 @@ func (m *OfferedListener) CloneVT() *OfferedListener {
 	r.Rank = m.Rank
 	r.Weight = m.Weight
 	r.RoundTripUs = m.RoundTripUs
+	r.IsRetained = m.IsRetained
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1444,6 +1445,9 @@ func (this *OfferedListener) EqualVT(that *OfferedListener) bool {
 		return false
 	}
 	if this.RoundTripUs != that.RoundTripUs {
+		return false
+	}
+	if this.IsRetained != that.IsRetained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2663,6 +2667,18 @@ func (m *OfferedListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetained {
+		i--
+		if m.IsRetained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
 		i--
@@ -3572,6 +3588,9 @@ func (m *OfferedListener) SizeVT() (n int) {
 	}
 	if m.RoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
+	}
+	if m.IsRetained {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5769,6 +5788,26 @@ func (m *OfferedListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

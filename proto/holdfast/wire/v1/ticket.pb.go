@@ -625,6 +625,8 @@ type TicketListener struct {
 	// As in Access.
 	TerminatorId  uint32 `protobuf:"varint,7,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
 	HostKeyPrefix uint64 `protobuf:"fixed64,8,opt,name=host_key_prefix,json=hostKeyPrefix,proto3" json:"host_key_prefix,omitempty"`
+	// Every egress is offline, and is listed only for protocol.EgressRetention.
+	IsRetained    bool `protobuf:"varint,20,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +715,13 @@ func (x *TicketListener) GetHostKeyPrefix() uint64 {
 		return x.HostKeyPrefix
 	}
 	return 0
+}
+
+func (x *TicketListener) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 type TicketEgress struct {
@@ -983,7 +992,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x0fpresence_digest\x18\x05 \x01(\x06R\x0epresenceDigest\x125\n" +
 	"\x17close_on_session_expiry\x18\x06 \x01(\bR\x14closeOnSessionExpiry\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\x96\x02\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\xb7\x02\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +
@@ -992,7 +1001,9 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x06weight\x18\x05 \x01(\rR\x06weight\x12:\n" +
 	"\begresses\x18\x06 \x03(\v2\x1e.holdfast.wire.v1.TicketEgressR\begresses\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
-	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"?\n" +
+	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12\x1f\n" +
+	"\vis_retained\x18\x14 \x01(\bR\n" +
+	"isRetained\"?\n" +
 	"\fTicketEgress\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\"8\n" +

@@ -254,6 +254,7 @@ func (m *TicketListener) CloneVT() *TicketListener {
 	r.Weight = m.Weight
 	r.TerminatorId = m.TerminatorId
 	r.HostKeyPrefix = m.HostKeyPrefix
+	r.IsRetained = m.IsRetained
 	if rhs := m.Statement; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -672,6 +673,9 @@ func (this *TicketListener) EqualVT(that *TicketListener) bool {
 		return false
 	}
 	if this.HostKeyPrefix != that.HostKeyPrefix {
+		return false
+	}
+	if this.IsRetained != that.IsRetained {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1315,6 +1319,18 @@ func (m *TicketListener) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetained {
+		i--
+		if m.IsRetained {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HostKeyPrefix != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HostKeyPrefix))
@@ -1809,6 +1825,9 @@ func (m *TicketListener) SizeVT() (n int) {
 	}
 	if m.HostKeyPrefix != 0 {
 		n += 9
+	}
+	if m.IsRetained {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3428,6 +3447,26 @@ func (m *TicketListener) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.HostKeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetained", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetained = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
