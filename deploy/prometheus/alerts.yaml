@@ -18,7 +18,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No controller is ready. Open circuits continue, and new ones fail.
+          summary: No controller is ready. Logins fail. Open circuits continue, and new ones open from cached tickets for at most 20 minutes.
       - alert: HoldfastNoFailureTolerance
         expr: max(holdfast_failure_tolerance) == 0 and max(holdfast_quorum) == 1
         for: 2m
@@ -48,6 +48,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Cluster time is {{ $value | humanizeDuration }} off the controllers' wall clocks. Check the clocks, then run holdfast cluster step-time.
+      - alert: HoldfastNetworkOutage
+        # One controller that hears no router may be the one that is cut off.
+        expr: min(holdfast_network_outage) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No router is online, or no two routers have a path. holdfast cluster status names the fault.
+      - alert: HoldfastRouterUnreachable
+        expr: max by (router, region) (holdfast_router_reachable) == 0 unless on () min(holdfast_network_outage) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Router {{ $labels.router }} is offline or cut off. holdfast get devices --router {{ $labels.router }} lists its devices.
+      - alert: HoldfastRouterDuplicate
+        expr: max by (router) (holdfast_router_duplicate) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A second process uses the key of router {{ $labels.router }}. Enroll each router separately.
       - alert: HoldfastServiceOffline
         # A service that had no terminator in the last day is unused, not offline.
         expr: |
@@ -68,6 +86,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Controller {{ $labels.instance }} dropped audit events.
+      - alert: HoldfastAccessLogIncomplete
+        expr: increase(holdfast_access_log_dropped_events_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The access log of controller {{ $labels.instance }} has lost events. holdfast audit --type dropped --no-follow says why.
       - alert: HoldfastProviderKeyUnknown
         expr: sum by (provider) (increase(holdfast_oidc_unknown_key_refusals_total[10m])) > 0
         labels: {severity: critical}

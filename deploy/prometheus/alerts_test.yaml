@@ -37,3 +37,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, provider: corp}
             exp_annotations: {summary: Staff of OIDC provider corp present tokens with an unknown key. Run holdfast oidc sync.}
+  - name: one controller is cut off, a site fails at minute 2, and all transit routers at minute 6
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_network_outage{instance="c1"}', values: 1x9}
+      - {series: 'holdfast_network_outage{instance="c4"}', values: 0x5 1x3}
+      - {series: 'holdfast_router_reachable{instance="c1", router="edge-1", region="east"}', values: 0x9}
+      - {series: 'holdfast_router_reachable{instance="c4", router="edge-1", region="east"}', values: 1 1 0x7}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HoldfastRouterUnreachable}
+      - {eval_time: 5m, alertname: HoldfastNetworkOutage}
+      - eval_time: 4m
+        alertname: HoldfastRouterUnreachable
+        exp_alerts:
+          - exp_labels: {severity: warning, router: edge-1, region: east}
+            exp_annotations: {summary: Router edge-1 is offline or cut off. holdfast get devices --router edge-1 lists its devices.}
+      - {eval_time: 8m, alertname: HoldfastRouterUnreachable}
+      - eval_time: 8m
+        alertname: HoldfastNetworkOutage
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No router is online, or no two routers have a path. holdfast cluster status names the fault."}

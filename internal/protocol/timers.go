@@ -13,6 +13,11 @@ const (
 	// ReportInterval is the longest wait of an opened circuit, or of an egress's
 	// new access, before it is sent to a controller.
 	ReportInterval = 400 * time.Millisecond
+	// LogSyncInterval is the longest time between two syncs of a controller's access log.
+	LogSyncInterval = time.Second
+	// LogReplayWindow is how long an ingress keeps the opens and ends that its owner has
+	// acknowledged, to repeat them if that owner fails before it has synced them.
+	LogReplayWindow = 5 * time.Second
 	// CloseTimeout is the least silence after which a link or control connection is closed.
 	CloseTimeout = 5 * time.Second
 

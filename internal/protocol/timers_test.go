@@ -15,6 +15,7 @@ func TestTimerInequalities(t *testing.T) {
 		{"an open reaches its owner within 500 ms", ReportInterval, 500 * time.Millisecond},
 		{"a revocation stops new connects within 2 s", StatusInterval + 2*roundTrip, 2 * time.Second},
 		{"heartbeats keep a control connection open", 3 * HeartbeatInterval, CloseTimeout},
+		{"an ingress repeats all that a silent owner had not synced", LogSyncInterval + 3*HeartbeatInterval, LogReplayWindow},
 		{"a circuit survives one lost audit", 2*AuditInterval + backgroundRoundTrip, AuditTimeout},
 		{"a closed circuit is gone everywhere within 60 s", AuditTimeout + CloseTimeout, time.Minute},
 		{"a vanished client is reported within 30 s", ResumeTimeout + 2*HeartbeatInterval, 30 * time.Second},

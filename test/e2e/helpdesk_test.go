@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -155,6 +157,13 @@ func TestAccessLogHasEachCircuitOnceAcrossTakeoverAndOutage(t *testing.T) {
 	}
 	runRound()
 	owner := c.findNode(waitForLog("the first circuits are logged")[0].Controller)
+
+	// A power loss takes what the owner has acknowledged and not synced.
+	owner.kill()
+	requireNoError(t, os.RemoveAll(filepath.Join(owner.DataDirectory, "access-log")))
+	c.startNodes(owner)
+	owner = c.findNode(waitForLog("the ingress has repeated the first circuits")[0].Controller)
+	c.waitForQuorum(c.Controllers...)
 
 	// A paused owner acknowledges nothing, and logs its backlog after its successor has.
 	owner.pause()

@@ -44,8 +44,10 @@ type Store struct {
 	options     Options
 	segmentSize int
 	// file is nil until the open segment has records, and after a failed write.
-	file      vfs.File
-	isDirty   bool
+	file vfs.File
+	// isDirty and isFileNew say that the file, and its directory entry, need a sync.
+	isDirty, isFileNew bool
+	// isFailing says that the last operation on the disk failed.
 	isFailing bool
 	chunk     []byte
 
@@ -191,6 +193,7 @@ func (s *Store) writeChunk(offset int) (err error) {
 			return err
 		}
 		s.chunk = appendFixed(s.chunk, preamble{magic, formatVersion})
+		s.isFileNew = true
 		offset = 0
 	}
 	s.chunk = appendChunk(s.chunk, s.open.records[offset:])
@@ -280,7 +283,12 @@ func (s *Store) deleteOldest() {
 func (s *Store) Sync() {
 	if s.file != nil && s.isDirty {
 		s.isDirty = false
-		s.reportError(errors.Join(s.file.Sync(), s.syncDirectory()))
+		err := s.file.Sync()
+		if s.isFileNew {
+			s.isFileNew = false
+			err = errors.Join(err, s.syncDirectory())
+		}
+		s.reportError(err)
 	}
 }
 

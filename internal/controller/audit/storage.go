@@ -11,15 +11,15 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
 	// writerCapacity holds about a million circuits: a minute of a stalled disk, or the backlog of an outage.
 	writerCapacity = 128 << 20
-	// writeInterval is the least time between writes, and syncInterval the time between syncs.
+	// writeInterval is the least time between writes.
 	writeInterval = 20 * time.Millisecond
-	syncInterval  = 5 * time.Second
 	// flushTimeout is how long a search waits for queued events to reach a store.
 	flushTimeout = time.Second
 	// changeShare is the part of the size that is reserved for changeTypes.
@@ -81,7 +81,7 @@ func (l *Log) RunWriters(ctx context.Context) {
 
 func (l *Log) runWriter(ctx context.Context, w *writer) {
 	defer w.store.Close()
-	ticker := time.NewTicker(syncInterval)
+	ticker := time.NewTicker(protocol.LogSyncInterval)
 	defer ticker.Stop()
 	for {
 		select {

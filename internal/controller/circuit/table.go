@@ -113,7 +113,7 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 		switch {
 		case entry != nil:
 			outcome.ReroutedCount++
-		case reported.SourceAddress != "":
+		case reported.SourceAddress != "" && !reported.IsOpenRepeated:
 			outcome.OpenedCount++
 		default:
 			outcome.DelegatedCount++

@@ -109,10 +109,12 @@ func (t *Table) decode(content []byte, clusterID string) error {
 
 // Run saves the table after changes, and once more when ctx ends.
 func (t *Table) Run(ctx context.Context, file File) {
-	for interval := minSaveInterval; ctx.Err() == nil; {
+	interval := minSaveInterval
+	for hasEnded := false; !hasEnded; {
 		select {
 		case <-time.After(interval):
 		case <-ctx.Done():
+			hasEnded = true
 		}
 		t.deleteExpired()
 		startedAt := time.Now()

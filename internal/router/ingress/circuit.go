@@ -24,6 +24,8 @@ type circuit struct {
 	isQueued bool
 	// isOpenAcknowledged says that some controller has acknowledged the circuit.
 	isOpenAcknowledged bool
+	// isOpenRepeated says that the previous owner may have failed before it stored the open.
+	isOpenRepeated bool
 	// isDelegated says that the circuit changed its owner, and the new one has not acknowledged it.
 	isDelegated bool
 	isClosed    bool

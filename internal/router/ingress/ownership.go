@@ -32,6 +32,12 @@ type endedCircuit struct {
 	reportedEpoch ids.Epoch
 }
 
+// acknowledgedEnds is what one report has given to the access log.
+type acknowledgedEnds struct {
+	ended          []endedCircuit
+	acknowledgedAt clock.Instant
+}
+
 // ownership says which controller owns all circuits of the ingress.
 // Invariant: epoch never decreases, and each epoch has one owner.
 type ownership struct {
@@ -47,6 +53,10 @@ type ownership struct {
 	ended        []endedCircuit
 	droppedCount uint64
 	timer        clock.Timer
+	// acknowledged holds, oldest first, what an owner has acknowledged since replayFrom, which is
+	// protocol.LogReplayWindow before the owner was last responsive.
+	acknowledged []acknowledgedEnds
+	replayFrom   clock.Instant
 	// pendingCount is the number of unanswered reports of this epoch.
 	pendingCount int
 	// rebuildAt is the earliest time for a new epoch after a failed report.
@@ -74,6 +84,10 @@ func (t *Ingress) observe(kind EventKind, subject *circuit) {
 // responsive controller the circuits keep their owner.
 func (t *Ingress) superviseOwner(now clock.Instant) {
 	o := &t.ownership
+	if o.session != nil && o.session.IsResponsive() {
+		o.replayFrom = now.Add(-protocol.LogReplayWindow)
+		o.acknowledged = slices.DeleteFunc(o.acknowledged, func(old acknowledgedEnds) bool { return old.acknowledgedAt < o.replayFrom })
+	}
 	best, isNearer := t.pool.SelectOwner(now, o.session)
 	switch {
 	case best == nil || best == o.session:
@@ -93,6 +107,10 @@ func (t *Ingress) superviseOwner(now clock.Instant) {
 func (t *Ingress) delegateCircuits(now clock.Instant, successor *controllers.Session) {
 	o := &t.ownership
 	previous := o.owner
+	hasOwnerFailed := o.session == nil || !o.session.IsResponsive()
+	if hasOwnerFailed {
+		t.repeatEnds()
+	}
 	o.owner = successor.ID()
 	o.session = successor
 	o.epoch++
@@ -106,8 +124,22 @@ func (t *Ingress) delegateCircuits(now clock.Instant, successor *controllers.Ses
 	for _, delegated := range o.queued {
 		delegated.isQueued = true
 		delegated.isDelegated = true
+		delegated.isOpenRepeated = hasOwnerFailed && delegated.isOpenAcknowledged && delegated.openedAt >= o.replayFrom
 		t.observe(EventOwnerChanged, delegated)
 	}
+}
+
+// repeatEnds queues again what a failed owner may not have stored. Readers of the log omit duplicates.
+func (t *Ingress) repeatEnds() {
+	o := &t.ownership
+	for _, report := range o.acknowledged {
+		for _, entry := range report.ended[:min(len(report.ended), max(maxEndedCount-len(o.ended), 0))] {
+			repeated := entry.CloneVT()
+			repeated.IsOpenUnreported = false
+			o.ended = append(o.ended, endedCircuit{EndedCircuit: repeated})
+		}
+	}
+	o.acknowledged = nil
 }
 
 func (t *Ingress) queueReport(now clock.Instant, changed *circuit) {
@@ -176,8 +208,9 @@ func (t *Ingress) sendReport(now clock.Instant) {
 		if reported.reportedEpoch != o.epoch {
 			reported.reportedEpoch = o.epoch
 			o.digest += protocol.HashCircuit(reported.sequence)
-			if !reported.isOpenAcknowledged {
+			if !reported.isOpenAcknowledged || reported.isOpenRepeated {
 				record.SourceAddress = reported.client.sourceAddress
+				record.IsOpenRepeated = reported.isOpenRepeated
 			}
 		}
 		report.Circuits = append(report.Circuits, record)
@@ -199,6 +232,8 @@ func (t *Ingress) sendReport(now clock.Instant) {
 			o.ended = append(o.ended, ended...)
 			o.droppedCount += droppedCount
 			t.Timers.ScheduleBy(&o.timer, now.Add(protocol.ReportInterval))
+		} else if len(ended) > 0 {
+			o.acknowledged = append(o.acknowledged, acknowledgedEnds{ended, now})
 		}
 		if epoch == o.epoch {
 			t.handleReportReply(now, circuits, reply)

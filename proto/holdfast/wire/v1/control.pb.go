@@ -4066,8 +4066,10 @@ type CircuitRecord struct {
 	// The device's address. Set, for the access log, only until a controller
 	// has acknowledged the open, and in an EndedCircuit.
 	SourceAddress string `protobuf:"bytes,6,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With a source_address: an earlier owner has acknowledged the open, but may have failed before it stored it.
+	IsOpenRepeated bool `protobuf:"varint,7,opt,name=is_open_repeated,json=isOpenRepeated,proto3" json:"is_open_repeated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CircuitRecord) Reset() {
@@ -4133,6 +4135,13 @@ func (x *CircuitRecord) GetSourceAddress() string {
 		return x.SourceAddress
 	}
 	return ""
+}
+
+func (x *CircuitRecord) GetIsOpenRepeated() bool {
+	if x != nil {
+		return x.IsOpenRepeated
+	}
+	return false
 }
 
 type EndedCircuit struct {
@@ -4996,14 +5005,15 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"ingress_id\x18\x06 \x01(\rR\tingressId\x12#\n" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
-	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\xc0\x01\n" +
+	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\"\xea\x01\n" +
 	"\rCircuitRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
 	"\x06access\x18\x03 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x12\n" +
 	"\x04path\x18\x04 \x03(\rR\x04path\x12 \n" +
 	"\fopened_at_ms\x18\x05 \x01(\x03R\n" +
 	"openedAtMs\x12%\n" +
-	"\x0esource_address\x18\x06 \x01(\tR\rsourceAddressJ\x04\b\x02\x10\x03\"\x8e\x02\n" +
+	"\x0esource_address\x18\x06 \x01(\tR\rsourceAddress\x12(\n" +
+	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeatedJ\x04\b\x02\x10\x03\"\x8e\x02\n" +
 	"\fEndedCircuit\x129\n" +
 	"\acircuit\x18\x01 \x01(\v2\x1f.holdfast.wire.v1.CircuitRecordR\acircuit\x12,\n" +
 	"\x12is_open_unreported\x18\x02 \x01(\bR\x10isOpenUnreported\x12\x1f\n" +

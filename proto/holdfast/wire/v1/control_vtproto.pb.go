@@ -1592,6 +1592,7 @@ func (m *CircuitRecord) CloneVT() *CircuitRecord {
 	r.Access = m.Access.CloneVT()
 	r.OpenedAtMs = m.OpenedAtMs
 	r.SourceAddress = m.SourceAddress
+	r.IsOpenRepeated = m.IsOpenRepeated
 	if rhs := m.Path; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4507,6 +4508,9 @@ func (this *CircuitRecord) EqualVT(that *CircuitRecord) bool {
 		return false
 	}
 	if this.SourceAddress != that.SourceAddress {
+		return false
+	}
+	if this.IsOpenRepeated != that.IsOpenRepeated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8969,6 +8973,16 @@ func (m *CircuitRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOpenRepeated {
+		i--
+		if m.IsOpenRepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.SourceAddress) > 0 {
 		i -= len(m.SourceAddress)
 		copy(dAtA[i:], m.SourceAddress)
@@ -11346,6 +11360,9 @@ func (m *CircuitRecord) SizeVT() (n int) {
 	l = len(m.SourceAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOpenRepeated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21667,6 +21684,26 @@ func (m *CircuitRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.SourceAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOpenRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOpenRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
