@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -34,7 +36,11 @@ func (w *world) listHosts(service string) []*device {
 	return slices.DeleteFunc(slices.Clone(w.hosts), func(host *device) bool { return host.service != service })
 }
 
-func (w *world) mustDialSucceed(t *transfer) bool { return w.expectsDials && w.isUnaffected(t) }
+// mustDialSucceed excepts early data for a listener that has closed, sent through an ingress that has failed.
+func (w *world) mustDialSucceed(t *transfer) bool {
+	isUndecidable := !w.isHealthy && w.counts["drained listeners"] > 0 && errors.Is(t.dialError, apierror.OutcomeUnknown)
+	return w.expectsDials && w.isUnaffected(t) && !isUndecidable
+}
 
 // checkStreamEnd allows a host's stream to fail that the client has abandoned before its dial ended.
 func (w *world) checkStreamEnd(ended *streamEnd) {

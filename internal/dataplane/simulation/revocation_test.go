@@ -154,7 +154,7 @@ func TestRemovedControllersTicketsAreVoid(t *testing.T) {
 	s.expectRequest(time.Second)
 }
 
-// A forced recovery keeps the lost members' keys, so what they issued works until it expires and is replaced before.
+// What a lost member has issued keeps working, and is replaced before it expires.
 func TestLostControllersTicketsExpire(t *testing.T) {
 	s := newScript(t, func(s *script) { s.limit = shortLimit })
 	s.expectRequest(time.Second)

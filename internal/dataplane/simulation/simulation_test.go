@@ -28,7 +28,7 @@ func changePolicy(w *world, period time.Duration) {
 	w.isHealthy = true
 	w.expectsDials = true
 	w.stallBound = time.Second
-	w.scheduleFaults(period, 1+w.random.IntN(6), w.revokePermission, w.revokePermission, w.blockDevice)
+	w.scheduleFaults(period, 1+w.random.IntN(6), w.revokePermission, w.revokePermission, w.blockDevice, w.replaceListener, w.drainRouter)
 }
 
 // failControllers may also crash a transit router, which two disjoint routes must hide without any controller.
