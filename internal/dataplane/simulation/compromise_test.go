@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -233,4 +234,38 @@ func (c *compromise) forgeListener(offered *wirev1.OfferedListener) {
 	signed.Content = encode(statement)
 	offered.Binding = statement.Binding
 	offered.Statement = encode(signed)
+}
+
+// Router 2 carries nothing of the stream. Controllers tell any router a listener's binding and an ingress's incarnation.
+func TestEdgeRouterCannotResetStreamsOfOthers(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	reason := apierror.ToProto(apierror.New(apierror.PermissionDenied, "forged").WithIndex(1))
+	closed := encode(&wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Closed{Closed: &wirev1.Closed{Sequences: []uint64{1}, Error: reason}}})
+	denied := encode(&wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Denied{Denied: &wirev1.Denied{
+		IdentityId: uint32(s.client.id), KeyPrefix: token.KeyPrefix(s.client.credentials.PublicKey()), Error: reason,
+	}}})
+	forger := s.findRouter(2)
+	s.compromised = forger
+	s.stallBound = time.Second
+	for _, routers := range [][]uint32{{2, 5, 1}, {3, 2, 5, 1}, {1, 2, 5, 3}} {
+		header := protocol.Header{
+			Path: must(protocol.NewPath(routers...)), IsReturn: routers[0] != 1, Incarnation: s.findRouter(1).node.Incarnation,
+			Binding: protocol.DeriveBinding(s.host.credentials.PublicKey(), s.host.handshakeKey), Identity: s.client.id, Sequence: 1,
+		}
+		for _, conn := range forger.connections {
+			if conn.peer.owner == s.findRouter(5).process {
+				header.Kind = protocol.KindMessage
+				conn.Send(protocol.Flow{}, protocol.FrameRouted, 0, header.Append(nil), closed)
+				conn.Send(protocol.Flow{}, protocol.FrameRouted, 0, header.Append(nil), denied)
+				header.Kind = protocol.KindSegment
+				conn.Send(protocol.Flow{}, protocol.FrameRouted, protocol.FlagRepair, header.Append(nil), []byte("forged"))
+			}
+		}
+		s.runFor(time.Second)
+		s.expectDelivery(opened.client, 100*time.Millisecond)
+	}
+	if count := s.counts["opened circuits"]; count != 1 {
+		t.Errorf("the stream has used %d circuits, expected 1", count)
+	}
 }

@@ -136,6 +136,13 @@ func (w *world) degradeConnection() (undo func()) {
 	return func() { *degraded = condition{cutCount: degraded.cutCount} }
 }
 
+// delayControl makes a control connection slow in the data class, which carries reports and batches.
+func (w *world) delayControl() (undo func()) {
+	delayed := w.findCondition(w.drawProcess(isRouter), w.drawProcess(isController))
+	delayed.queueDelay = drawItem(w, 300*time.Millisecond, 3*time.Second)
+	return func() { delayed.queueDelay = 0 }
+}
+
 func (w *world) resetConnection() (undo func()) {
 	if p := drawItem(w, w.processes...); len(p.connections) > 0 {
 		conn := drawItem(w, p.connections...)
@@ -213,7 +220,7 @@ func (w *world) restoreAll() {
 		w.grant(held)
 	}
 	for _, r := range w.routers {
-		if w.findLeader().store.Current().Router(r.id).GetDraining() {
+		if leader := w.findLeader(); leader != nil && leader.store.Current().Router(r.id).GetDraining() {
 			w.commit(store.Put(r.newObject(false)))
 		}
 	}

@@ -201,7 +201,8 @@ func (p *peer) confirmSessions(state *decision.State, request *wirev1.ConfirmReq
 
 func (p *peer) applyCircuitReport(state *decision.State, report *wirev1.CircuitReport) (*wirev1.ControllerMessage, error) {
 	outcome, err := p.table.Apply(report, state)
-	if err != nil || outcome.IsDigestWrong {
+	// A heartbeat can announce a new epoch ahead of an old one's report.
+	if err != nil || outcome.IsDigestWrong && ids.Epoch(report.Epoch) == p.table.Epoch() {
 		p.fail(invariantOwnership, "%s disagrees with a report of router_id=%d: epoch=%d error=%v", p.name, p.id, report.Epoch, err)
 	}
 	reply := new(wirev1.CircuitReply)

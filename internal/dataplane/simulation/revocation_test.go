@@ -154,6 +154,16 @@ func TestRemovedControllersTicketsAreVoid(t *testing.T) {
 	s.expectRequest(time.Second)
 }
 
+func TestEgressRefusesRemovedControllersTickets(t *testing.T) {
+	s := newScript(t)
+	s.cut(s.listRouters(1, 2), s.listProcesses(isController)[:2], false)
+	s.runFor(3 * time.Second)
+	s.expectRequest(time.Second)
+	s.removeController(s.controllers[2])
+	s.runFor(healthyRevocationBound)
+	s.expectRefusal(nil)
+}
+
 // What a lost member has issued keeps working, and is replaced before it expires.
 func TestLostControllersTicketsExpire(t *testing.T) {
 	s := newScript(t, func(s *script) { s.limit = shortLimit })
@@ -187,9 +197,13 @@ func TestGrantJustAfterLoginWorks(t *testing.T) {
 func TestLiftedBlockLeavesNothingAtEgress(t *testing.T) {
 	s := newScript(t)
 	blocked := s.openStream(idlePattern)
+	heal := s.controllers[0].isolate()
+	s.controllers[1].isolate()
+	s.runFor(5 * time.Second)
 	s.block(s.client, s.controllers[0])
 	s.expectReset(healthyRevocationBound, blocked.client, blocked.hosts[0])
-	s.runFor(time.Second)
+	heal()
+	s.runFor(2 * time.Second)
 	s.grant(permission{holder: s.client})
 	s.runFor(time.Second)
 	opened := s.openStream(pattern{earlySize: 2 * protocol.MaxDuplicatedOpenSize, isKeptOpen: true})
@@ -206,6 +220,6 @@ func TestBlockWithoutQuorumClosesCircuits(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.block(s.client, s.controllers[2])
 	s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
-	s.controllers[2].crash(stateSilent)
+	s.crashControllers()
 	s.expectRefusal(apierror.PermissionDenied)
 }

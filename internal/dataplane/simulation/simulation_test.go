@@ -35,7 +35,7 @@ func changePolicy(w *world, period time.Duration) {
 func failControllers(w *world, period time.Duration) {
 	w.expectsDials = !w.isCacheOff
 	w.stallBound = time.Second
-	w.scheduleFaults(period, 1+w.random.IntN(8), w.stopController, w.stopController, w.isolateController, w.cutControl)
+	w.scheduleFaults(period, 1+w.random.IntN(8), w.stopController, w.stopController, w.isolateController, w.cutControl, w.delayControl)
 	w.scheduleFaults(period, w.random.IntN(2), func() (undo func()) { return w.stopProcess(drawItem(w, w.routers[edgeCount:]...).process) })
 }
 
@@ -61,7 +61,7 @@ func failEverything(w *world, period time.Duration) {
 		w.stopController, w.isolateController, w.cutControl, w.strandRouter, w.removeSomeController, w.splitRegions,
 		w.stopRouter, w.stopRouter, w.stopRouter, w.stopDevice, w.stopDevice, w.cutProcess, w.cutConnection, w.cutConnection,
 		w.degradeConnection, w.degradeConnection, w.resetConnection, w.revokePermission, w.revokePermission, w.blockDevice,
-		w.replaceListener, w.drainRouter)
+		w.replaceListener, w.drainRouter, w.delayControl)
 }
 
 // outlastLimits revokes permissions behind the back of some routers, for longer than both limits.
@@ -152,6 +152,9 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 
 // checkAfterFaults ends every fault, and runs the checks of liveness.
 func (w *world) checkAfterFaults() {
+	if w.failure != nil {
+		return
+	}
 	endedAt := w.now
 	w.restoreAll()
 	recoveredAt := endedAt.Add(recoveryBound)

@@ -83,12 +83,14 @@ func (e *Egress) findAccess(bound *terminator, key accessKey) *access {
 
 // addAccess returns a new entry that a controller will check, or nil if the table is full.
 func (e *Egress) addAccess(now clock.Instant, bound *terminator, key accessKey) *access {
-	if e.accesses.Len() >= maxAccessCount || key.identity == 0 {
+	// An ingress's share shrinks as the table fills, so that one cannot crowd out the others.
+	if int(e.ingressCounts[key.ingress]) >= maxAccessCount-e.accesses.Len() || key.identity == 0 {
 		return nil
 	}
 	entry := &access{accessKey: key, terminator: bound, floor: bound.own.floor, floorAt: now}
 	e.accesses.Set(key, entry)
 	e.accessCounts[key.identity]++
+	e.ingressCounts[key.ingress]++
 	e.checks.Add(entry, now.Add(protocol.ReportInterval))
 	return entry
 }
@@ -102,6 +104,9 @@ func (e *Egress) sweepAccesses(now clock.Instant) {
 		e.checks.Remove(unused)
 		if e.accessCounts[unused.identity]--; e.accessCounts[unused.identity] == 0 {
 			delete(e.accessCounts, unused.identity)
+		}
+		if e.ingressCounts[unused.ingress]--; e.ingressCounts[unused.ingress] == 0 {
+			delete(e.ingressCounts, unused.ingress)
 		}
 	}
 }

@@ -51,8 +51,9 @@ type Egress struct {
 	presenceTimer clock.Timer
 
 	accesses ordered.Map[accessKey, *access]
-	// accessCounts holds the number of accesses of each dialing identity.
-	accessCounts map[ids.Identity]int32
+	// accessCounts holds the number of accesses of each dialing identity, and ingressCounts of each ingress.
+	accessCounts  map[ids.Identity]int32
+	ingressCounts map[ids.Router]int32
 	// heldSize is the bytes of all frames that wait for a check.
 	heldSize int
 	checks   *controllers.Batcher[*access]
@@ -66,7 +67,8 @@ type Egress struct {
 func New(now clock.Instant, environment *machine.Environment, options Options) *Egress {
 	e := &Egress{
 		Environment: environment, pool: options.Pool, links: options.Links, clusterID: options.ClusterID, exchangeKey: options.ExchangeKey,
-		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{}, accessCounts: map[ids.Identity]int32{},
+		passKeys: map[ids.Controller]*token.PassKey{}, bindCounts: map[uint64]int{},
+		accessCounts: map[ids.Identity]int32{}, ingressCounts: map[ids.Router]int32{},
 	}
 	e.presenceTimer.Fire = e.reportChanges
 	e.checks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{

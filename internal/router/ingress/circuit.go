@@ -178,6 +178,10 @@ func (t *Ingress) deliverSegment(now clock.Instant, target *listener, flags prot
 	found.confirmedAt = now
 	found.receivedBytes += uint64(len(segment))
 	flow := protocol.Flow{Circuit: found.channel}
+	if !target.hasEgress(path) {
+		// The owner judges the egress of the reported path, which another router must not choose.
+		path = found.path
+	}
 	if !found.isRouted || found.path != path {
 		t.switchPath(now, found, path)
 		found.client.conn.SendMessage(flow, flags&(protocol.FlagUrgent|protocol.FlagBackground), &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Routed{

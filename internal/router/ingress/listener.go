@@ -121,6 +121,12 @@ func (t *Ingress) isReachable(target *listener) bool {
 	return target.isListed && hasRoute && !t.pool.IsBlocked(target.host)
 }
 
+// hasEgress reports whether a ticket has named the last router of path. Any edge
+// router can send a frame in the listener's name, so only these may end its circuits.
+func (l *listener) hasEgress(path protocol.Path) bool {
+	return slices.Contains(l.routes.key[:], path.Destination())
+}
+
 func (l *listener) findPass(egress ids.Router) []byte {
 	if index := slices.Index(l.routes.key[:], egress); index >= 0 {
 		return l.passes[index]

@@ -127,7 +127,9 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 		reply := &wirev1.CircuitMessage_AuditReply{AuditReply: t.answerAudit(now, source, path, body.Audit)}
 		t.replyToListener(now, flags&protocol.FlagBackground, header, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: reply})
 	case *wirev1.CircuitMessage_Closed:
-		t.handleClosed(now, source, body.Closed)
+		if source != nil && source.hasEgress(path) {
+			t.handleClosed(now, source, body.Closed)
+		}
 		if message.RequestId != 0 {
 			reply := &wirev1.CircuitMessage_Acknowledgment{Acknowledgment: &wirev1.Acknowledgment{}}
 			t.replyToListener(now, 0, header, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: reply})
@@ -138,7 +140,7 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 			t.handleAcknowledgment(now, source, message.RequestId)
 		}
 	case *wirev1.CircuitMessage_Denied:
-		if source != nil {
+		if source != nil && source.hasEgress(path) {
 			t.handleDenied(now, source, body.Denied)
 		}
 	case *wirev1.CircuitMessage_NoListener:

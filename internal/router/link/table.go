@@ -121,13 +121,17 @@ func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameT
 
 // receiveRouted delivers or forwards a frame, and reports whether it was valid.
 // The check of the previous hop means that a router can put a frame only on
-// paths that contain itself.
+// paths that contain itself, and an edge router only on those that start with it.
 func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Flags, frame []byte) bool {
 	header := &t.received
 	body, err := header.Parse(frame)
 	index := header.Path.Index(t.Self)
 	if err != nil || index < 1 || header.Path.At(index-1) != source.peer {
 		return false
+	}
+	if index > 1 && !t.peers[source.peer].GetTransit() {
+		// Configurations change at different times, so this does not close the link.
+		return true
 	}
 	if index == header.Path.Len()-1 {
 		t.handler.HandleFrame(now, flags, header, body)
