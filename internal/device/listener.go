@@ -71,6 +71,10 @@ func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Li
 	if m.listeners.Len() == 0 && m.session.serial == 0 {
 		m.session.refreshAt = m.config.Clock.Now().Add(m.drawDuration(reconnectJitter, 0.1, 1))
 	}
+	for _, r := range m.selection.routers {
+		// A host needs several routers, so it tries a forbidden one again sooner than a client does.
+		r.forbidden.backgroundAt = min(r.forbidden.backgroundAt, now.Add(lingerTime))
+	}
 	m.listeners.Set(l, l)
 	m.start(now)
 	m.invalidate(now)
