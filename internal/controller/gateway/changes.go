@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// collectInterval is how often changes of presence are collected.
+	// collectInterval is the least time between two collections of changes.
 	collectInterval = 25 * time.Millisecond
 	// changeRetention is how long a collected change is kept for the connections that have not had it.
 	changeRetention = 20 * protocol.StatusInterval
@@ -20,8 +20,8 @@ const (
 	maxPresenceChanges = 8192
 	// maxLostLinks bounds Changes.lost_links. An ingress that is not told of one finds out by itself.
 	maxLostLinks = 1024
-	// maxEagerConnections is the number of routers up to which any change is worth an early round of statuses.
-	maxEagerConnections = 256
+	// maxEagerConnections is the number of routers up to which a revocation or a new listener is worth an early round of statuses.
+	maxEagerConnections = 64
 )
 
 // changeCursor says what one connection has been told.
@@ -61,26 +61,29 @@ func (l *changeLog) listSince(sequence uint64) (entries []loggedChanges, isCompl
 	return l.entries[max(sequence, l.droppedCount)-l.droppedCount:], sequence >= l.droppedCount, l.droppedCount + uint64(len(l.entries))
 }
 
-// runChangeLoop collects changes, and hastens the statuses that carry them.
+// runChangeLoop collects changes, and starts an early round of the statuses that carry them.
 func (g *Gateway) runChangeLoop() {
-	ticker := time.NewTicker(collectInterval)
-	defer ticker.Stop()
 	var accessVersion uint64
-	for {
-		select {
-		case <-ticker.C:
-		case <-g.ctx.Done():
-			return
-		}
-		state := g.authority.ReadState()
+	for g.ctx.Err() == nil {
+		committed, state := g.store.Changed(), g.authority.ReadState()
 		changes := g.network.CollectChanges(&state)
 		if changes != nil {
 			g.changes.add(changes, time.Now())
 		}
-		hasChanged := changes != nil || state.Snapshot.AccessVersion() != accessVersion
+		outdatesTickets := len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != accessVersion
 		accessVersion = state.Snapshot.AccessVersion()
-		if len(changes.GetAvoidedRouters()) > 0 || hasChanged && g.ingressCount.Load() <= maxEagerConnections {
-			g.earlyStatusCount.Store(statusSlotCount)
+		if len(changes.GetAvoidedRouters()) > 0 || outdatesTickets && g.plan.Load().RouterCount() <= maxEagerConnections {
+			g.statusTrigger.signal()
+		}
+		time.Sleep(collectInterval)
+		if g.network.HasDeadlines() {
+			continue
+		}
+		select {
+		case <-committed:
+		case <-g.network.Reported():
+		case <-time.After(protocol.StatusInterval):
+		case <-g.ctx.Done():
 		}
 	}
 }

@@ -189,7 +189,6 @@ func (g *Gateway) register(conn *connection, hello *wirev1.Hello, verified bool)
 	}
 	if g.ingresses[conn.id] == nil {
 		g.ingresses[conn.id] = &ingress{id: conn.id}
-		g.ingressCount.Add(1)
 	}
 	router := g.ingresses[conn.id]
 	conn.ingress, conn.reporter = router, reporter

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -20,9 +19,6 @@ const (
 	maxAccessCount  = 4096
 	maxCircuitCount = 8192
 )
-
-// warmUpDuration is how long routers take to reconnect to a restarted controller.
-const warmUpDuration = 5 * time.Second
 
 func checkBatchLength(field string, length, limit int) error {
 	if length > limit {
@@ -107,7 +103,7 @@ func (c *connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 		return nil, err
 	}
 	if err := batch.CheckOffer(&offer); err != nil {
-		if g.isWarmingUp() {
+		if g.network.IsWarmingUp() {
 			return nil, state.NewError(apierror.NotReady, "routers are still connecting: %v", err)
 		}
 		return nil, err
@@ -115,11 +111,6 @@ func (c *connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 	reply.Ticket = offer.Ticket
 	reply.Routes = batch.Routes
 	return reply, nil
-}
-
-// isWarmingUp reports whether missing presence may only be late.
-func (g *Gateway) isWarmingUp() bool {
-	return clock.ReadProcessClock().Sub(g.startedAt) < warmUpDuration && int(g.ingressCount.Load()) < g.plan.Load().RouterCount()
 }
 
 func (c *connection) issueTickets(state *decision.State, request *wirev1.TicketRequest) (*wirev1.TicketReply, error) {

@@ -242,6 +242,7 @@ func (f *fixture) connectRouter(id uint32, peers ...uint32) *testRouter {
 		report.Links = append(report.Links, &wirev1.LinkState{PeerId: peer, Up: true, RoundTripUs: 500, PeerIncarnation: uint64(peer) * incarnationMultiplier})
 	}
 	router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: report}})
+	router.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: true}}})
 	router.synchronize()
 	return router
 }

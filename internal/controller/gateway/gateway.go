@@ -71,7 +71,6 @@ type Options struct {
 type Gateway struct {
 	id          ids.Controller
 	incarnation ids.Incarnation
-	startedAt   clock.Instant
 	store       *store.Store
 	witness     Witness
 	blocks      BlockRelay
@@ -85,20 +84,18 @@ type Gateway struct {
 	httpsSources [httpsLaneCount]httpsSource
 	directory    directoryCache
 	changes      changeLog
-	// earlyStatusCount is how many more slots of the status loop follow each other early.
-	earlyStatusCount atomic.Int32
-	waitingRequests  *semaphore.Weighted
-	beacon           atomic.Pointer[wirev1.Beacon]
-	metrics          metrics
+	// recordsCompleteAt holds the versions at which BuildRecordBatch last found no provisional terminator.
+	recordsCompleteAt atomic.Pointer[recordVersions]
+	waitingRequests   *semaphore.Weighted
+	beacon            atomic.Pointer[wirev1.Beacon]
+	metrics           metrics
 
 	// planMutex is a leaf. It serializes the builds of plan.
 	planMutex sync.Mutex
 	plan      atomic.Pointer[routing.Plan]
 
-	configTrigger, sweepTrigger trigger
-	configStale                 atomic.Bool
-	// ingressCount is the number of ingresses ever created.
-	ingressCount atomic.Int64
+	configTrigger, sweepTrigger, statusTrigger trigger
+	configStale                                atomic.Bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -127,7 +124,6 @@ func New(options Options) *Gateway {
 	g := &Gateway{
 		id:          ids.Controller(options.Credentials.ID),
 		incarnation: ids.Incarnation(rand.Uint64() | 1),
-		startedAt:   clock.ReadProcessClock(),
 		store:       options.Store,
 		witness:     options.Witness,
 		blocks:      options.Blocks,
@@ -146,6 +142,7 @@ func New(options Options) *Gateway {
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
 		configTrigger:   make(trigger, 1),
 		sweepTrigger:    make(trigger, 1),
+		statusTrigger:   make(trigger, 1),
 		connections:     map[*connection]struct{}{},
 		ingresses:       map[ids.Router]*ingress{},
 		duplicates:      map[ids.Router]duplicate{},

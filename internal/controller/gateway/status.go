@@ -14,9 +14,10 @@ import (
 const (
 	// earlyStatusInterval replaces protocol.StatusInterval for one round after an urgent change.
 	earlyStatusInterval = 100 * time.Millisecond
-	// statusSlotCount spreads the routers over the interval. Sent at once,
-	// thousands of messages would queue in the network ahead of replies.
-	statusSlotCount = 50
+	// The routers are spread over up to maxSlotCount slots of the interval. Sent at once, thousands of
+	// messages would queue in the network ahead of replies. Each slot costs a wake-up, so it has minSlotSize routers.
+	maxSlotCount = 50
+	minSlotSize  = 64
 	// maxSilentTickCount closes a connection after protocol.CloseTimeout without a byte. It
 	// counts ticks, not time, so that a controller that was paused keeps its connections.
 	maxSilentTickCount = int(protocol.CloseTimeout / protocol.StatusInterval)
@@ -27,44 +28,51 @@ const (
 // runStatusLoop bypasses the scheduler, so no backlog of requests delays a Status.
 func (g *Gateway) runStatusLoop() {
 	var tickedAt clock.Instant
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		now, connections := clock.ReadProcessClock(), g.listConnections()
-		if tickedAt == 0 || now.Sub(tickedAt) >= protocol.StatusInterval {
-			g.runTick(connections, tickedAt, now)
-			tickedAt = now
+	// earlySlotCount is how many more slots follow each other at the pace of earlyStatusInterval.
+	var earlySlotCount int
+	for g.ctx.Err() == nil {
+		dueAt, connections := clock.ReadProcessClock(), g.listConnections()
+		if tickedAt == 0 || dueAt.Sub(tickedAt) >= protocol.StatusInterval {
+			g.runTick(connections, tickedAt, dueAt)
+			tickedAt = dueAt
 		}
-		var slots [statusSlotCount][]*connection
+		// The number of enrolled routers seldom changes, so a router keeps its slot.
+		slots := make([][]*connection, min(1+g.plan.Load().RouterCount()/minSlotSize, maxSlotCount))
 		for _, conn := range connections {
-			slot := conn.peer.ID % statusSlotCount
+			slot := int(conn.peer.ID) % len(slots)
 			slots[slot] = append(slots[slot], conn)
 		}
-		dueAt := now
 		for _, slot := range slots {
 			g.sendStatus(slot)
 			for _, conn := range slot {
 				conn.checkAuthentication()
 			}
-			interval := protocol.StatusInterval
-			if g.earlyStatusCount.Load() > 0 {
-				g.earlyStatusCount.Add(-1)
-				interval = earlyStatusInterval
+			earlyAt := dueAt.Add(earlyStatusInterval / time.Duration(len(slots)))
+			if earlySlotCount = max(0, earlySlotCount-1); earlySlotCount > 0 {
+				dueAt = earlyAt
+			} else if dueAt = dueAt.Add(protocol.StatusInterval / time.Duration(len(slots))); g.waitUntil(dueAt, g.statusTrigger) {
+				earlySlotCount = len(slots)
+				dueAt = max(earlyAt, clock.ReadProcessClock())
 			}
-			dueAt = dueAt.Add(interval / statusSlotCount)
-			remaining := dueAt.Sub(clock.ReadProcessClock())
-			// Under overload each wait queues behind thousands of readers, so a late round does not wait again.
-			if remaining <= 0 && g.ctx.Err() == nil {
-				continue
-			}
-			timer.Reset(remaining)
-			select {
-			case <-timer.C:
-			case <-g.ctx.Done():
-				return
-			}
+			g.waitUntil(dueAt, nil)
 		}
 	}
+}
+
+// waitUntil returns true if wake is signaled before dueAt. It does not yield after dueAt, because
+// under overload each wait queues behind thousands of readers.
+func (g *Gateway) waitUntil(dueAt clock.Instant, wake trigger) bool {
+	remaining := dueAt.Sub(clock.ReadProcessClock())
+	if remaining <= 0 {
+		return false
+	}
+	select {
+	case <-wake:
+		return true
+	case <-time.After(remaining):
+	case <-g.ctx.Done():
+	}
+	return false
 }
 
 // runTick does what is due once in a protocol.StatusInterval, however early the statuses are.
@@ -123,6 +131,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		IsLeader:        isLeader && state.Status.Quorum,
 		ViewIndex:       state.Snapshot.ViewVersion(),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
+		IsWarmingUp:     g.network.IsWarmingUp(),
 		TicketExpiryMs:  state.ServeDeadlineMs(),
 	}
 	if status.Beacon != nil {

@@ -13,9 +13,9 @@ import (
 const (
 	digestSize = 16
 	// A cache that exceeds maxCacheBytes discards its views.
-	maxCacheBytes            = 128 << 20
+	maxCacheBytes            = 512 << 20
 	cacheEntryOverhead       = 128
-	estimatedBytesPerService = 96
+	estimatedBytesPerService = 64
 )
 
 // View lists the services that an identity may dial. It is shared and immutable.

@@ -171,6 +171,7 @@ func (n *Network) judgeRouter(router *routerState, now clock.Instant) {
 func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	now := n.options.ReadClock()
 	n.mutex.Lock()
+	n.advanceWarmUp(state, now)
 	for router := range n.watched {
 		n.judgeRouter(router, now)
 	}
@@ -184,6 +185,11 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	n.mutex.Lock()
 	collected := n.notices
 	n.notices = newNotices()
+	if n.IsWarmingUp() {
+		// A digest of a partial view would make every router ask for a ticket that is worse than its own.
+		n.notices.services, collected.services = collected.services, nil
+		n.notices.hasNewLinks, collected.hasNewLinks = collected.hasNewLinks, false
+	}
 	changes := &wirev1.Changes{LostRouters: collected.lostRouters, AvoidedRouters: collected.avoidedRouters, HasNewLinks: collected.hasNewLinks}
 	for key := range collected.lostLinks {
 		if n.isLive(key.first) && n.isLive(key.second) {
@@ -205,6 +211,13 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 		return nil
 	}
 	return changes
+}
+
+// HasDeadlines reports whether the passage of time alone may soon change what CollectChanges returns.
+func (n *Network) HasDeadlines() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.watched) > 0 || n.IsWarmingUp()
 }
 
 func (n *Network) isLive(id ids.Router) bool {

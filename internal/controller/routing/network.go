@@ -59,6 +59,8 @@ type routerState struct {
 	lastUplinks []uplink
 	terminators map[terminatorKey]*terminator
 	failure     failure
+	// hasReported is set by the router's first full PresenceReport during the warm-up.
+	hasReported bool
 }
 
 // Options configures a Network.
@@ -80,6 +82,12 @@ type Network struct {
 	addressDigest atomic.Uint64
 	// presenceVersion counts the changes to any router's address or liveness.
 	presenceVersion atomic.Uint64
+	// terminatorVersion counts the changes to any terminator.
+	terminatorVersion atomic.Uint64
+	// isWarm is set once, under mutex.
+	isWarm atomic.Bool
+	// reported holds a signal after each report.
+	reported chan struct{}
 
 	// Lock order: graphMutex or a serviceState's buildMutex, then mutex. graphMutex serializes the builds of graph.
 	graphMutex sync.Mutex
@@ -98,6 +106,9 @@ type Network struct {
 	// excluding holds the services of which policy excludes a listener. A later state may allow it.
 	excluding map[ids.Service]struct{}
 	notices   notices
+	warmUp    warmUp
+	// isQuiet is true while a report is applied that announces nothing.
+	isQuiet bool
 }
 
 // NewNetwork returns a Network with no routers.
@@ -110,6 +121,7 @@ func NewNetwork(options Options) *Network {
 		listenerLostAt: map[ids.Service]clock.Instant{},
 		excluding:      map[ids.Service]struct{}{},
 		notices:        newNotices(),
+		reported:       make(chan struct{}, 1),
 	}
 	network.graph.Store(newGraph(nil, nil).withLinks(nil))
 	network.services.Store(&persistent.Vector[*serviceState]{})
@@ -121,6 +133,12 @@ func (n *Network) AddressDigest() uint64 { return n.addressDigest.Load() }
 
 // PresenceVersion changes with the address or the liveness of any router.
 func (n *Network) PresenceVersion() uint64 { return n.presenceVersion.Load() }
+
+// TerminatorVersion changes with any terminator, and with the liveness of its router.
+func (n *Network) TerminatorVersion() uint64 { return n.terminatorVersion.Load() }
+
+// Reported receives a signal when CollectChanges may have something new.
+func (n *Network) Reported() <-chan struct{} { return n.reported }
 
 // SetRouters adopts the routers of the current snapshot, if they have changed.
 func (n *Network) SetRouters(configuration *store.Store) {
@@ -254,8 +272,12 @@ func (r *Reporter) ReportLoad(heartbeat *wirev1.Heartbeat) {
 	r.router.deviceCount.Store(heartbeat.DeviceCount)
 }
 
-// refreshGraph rebuilds the core if it is stale. Reports that arrive during one build share the next.
+// refreshGraph follows each report, and rebuilds the core if it is stale. Reports that arrive during one build share the next.
 func (n *Network) refreshGraph() {
+	select {
+	case n.reported <- struct{}{}:
+	default:
+	}
 	if !n.coreStale.Load() {
 		return
 	}

@@ -216,3 +216,28 @@ func TestListenerThatALaterIndexAllowsIsAnnounced(t *testing.T) {
 	}
 	n.expectDial("the controller has caught up", 1, nil)
 }
+
+func TestStartingControllerAnnouncesOnlyWhatIsNewToRouters(t *testing.T) {
+	known := []*wirev1.Presence{{ServiceId: testService, HostId: 1, HostKey: newKey(1), Binding: 1, Online: true}}
+	for name, testCase := range map[string]struct {
+		act                   func(*testNetwork)
+		expectedPresenceCount int
+	}{
+		"nothing":        {func(*testNetwork) {}, 0},
+		"a new listener": {func(n *testNetwork) { n.bindHost(2, 2) }, 1},
+		"a ticket":       {func(n *testNetwork) { _, _ = n.buildOffer(2, 0) }, 1},
+	} {
+		n := newTestNetwork(t, 1, "east", "east", "east")
+		n.isWarm.Store(false)
+		n.addLinks(1, 1000, 2, 3)
+		n.check(n.reporters[2].ReportPresence(&wirev1.PresenceReport{Full: true, Terminators: known}))
+		testCase.act(n)
+		if changes := n.collectAfter(time.Second); changes.SizeVT() != 0 {
+			t.Errorf("%s: changes = %v from a partial view", name, changes)
+		}
+		n.check(n.reporters[3].ReportPresence(&wirev1.PresenceReport{Full: true, Terminators: known}))
+		if changes := n.collectAfter(warmUpQuietTime + 1); n.IsWarmingUp() || len(changes.Presence) != testCase.expectedPresenceCount {
+			t.Errorf("%s: after the warm-up, changes = %v", name, changes)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -60,6 +61,7 @@ func newTestNetwork(t *testing.T, transitCount uint32, regions ...string) *testN
 	for id := uint32(1); int(id) <= len(regions); id++ {
 		n.connect(id, testIncarnation)
 	}
+	n.isWarm.Store(true)
 	return n
 }
 
@@ -114,7 +116,7 @@ func (n *testNetwork) SignListener(*decision.State, *decision.Listener) (*decisi
 var noBlocks = decision.NewBlocks(nil)
 
 func (n *testNetwork) readState() *decision.State {
-	return &decision.State{Snapshot: n.store.Current(), Blocks: noBlocks}
+	return &decision.State{Status: lease.Status{Ready: true}, Snapshot: n.store.Current(), Blocks: noBlocks}
 }
 
 func (n *testNetwork) buildOffer(ingress uint32, binding ids.Binding) (Offer, error) {

@@ -65,7 +65,10 @@ func (n *Network) setService(id ids.Service, service *serviceState) {
 
 func (n *Network) invalidateService(id ids.Service) {
 	n.findService(id).version.Add(1)
-	n.notices.services[id] = struct{}{}
+	n.terminatorVersion.Add(1)
+	if !n.isQuiet {
+		n.notices.services[id] = struct{}{}
+	}
 }
 
 func (n *Network) invalidateServices(router *routerState) {
@@ -79,6 +82,8 @@ func (n *Network) invalidateServices(router *routerState) {
 func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 	r.update(func() {
 		network, router := r.network, r.router
+		network.isQuiet = report.Full && network.noteFirstReport(router)
+		defer func() { network.isQuiet = false }()
 		listed := make(map[terminatorKey]bool, len(report.Terminators))
 		for _, presence := range report.Terminators {
 			key := terminatorKey{ids.Service(presence.ServiceId), ids.Identity(presence.HostId), ids.Binding(presence.Binding)}

@@ -55,6 +55,7 @@ type Offer struct {
 // also lists binding if that is online. The only error is that of a controller that cannot sign.
 func (b *TicketBatch) BuildOffer(id ids.Service, binding ids.Binding) (Offer, error) {
 	service := b.state.Snapshot.Service(id)
+	b.network.notePartialTicket(id)
 	listeners := b.network.readSelection(b.finder.graph, b.state, id)
 	offer := Offer{Ticket: &wirev1.Ticket{
 		ServiceId:            service.Id,

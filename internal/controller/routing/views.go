@@ -99,7 +99,10 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 // It omits those of a closed listener.
 func (n *Network) ListTerminators(state *decision.State, service ids.Service) []TerminatorStatus {
 	var announced []terminator
+	// The mutex is held for one service at a time, so that tickets do not wait for the whole list.
 	addListeners := func(found *serviceState) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
 		for _, shared := range found.listeners {
 			for _, member := range shared.terminators {
 				if !member.isDraining {
@@ -108,7 +111,6 @@ func (n *Network) ListTerminators(state *decision.State, service ids.Service) []
 			}
 		}
 	}
-	n.mutex.Lock()
 	if service == 0 {
 		for found := range n.services.Load().All() {
 			addListeners(found)
@@ -116,7 +118,6 @@ func (n *Network) ListTerminators(state *decision.State, service ids.Service) []
 	} else if found := n.findService(service); found != nil {
 		addListeners(found)
 	}
-	n.mutex.Unlock()
 
 	statuses := make([]TerminatorStatus, len(announced))
 	for i, member := range announced {

@@ -183,6 +183,7 @@ func (c *call) selectTarget() *Session {
 			preferTrue(!candidate.isOverdue(), !best.isOverdue()),
 			preferTrue(c.PrefersLeader && candidate.status.IsLeader, c.PrefersLeader && best.status.IsLeader),
 			compareKnowledge(candidate, best),
+			preferTrue(!candidate.status.IsWarmingUp, !best.status.IsWarmingUp),
 			preferTrue(!c.isRegionSilent(candidate), !c.isRegionSilent(best)),
 			compareDistance(candidate, best),
 		) < 0 {

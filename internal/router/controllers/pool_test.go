@@ -283,3 +283,13 @@ func TestBlockFromMinorityIsEnforcedUnlessMajorityRefusesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestCallAvoidsAControllerThatIsWarmingUp(t *testing.T) {
+	w := newWorld(t)
+	w.controllers[0].status.IsWarmingUp = true
+	w.controllers[1].status.IsWarmingUp = true
+	w.runFor(time.Second)
+	if w.callLookup(); w.controllers[2].lookupCount != 1 || w.controllers[0].lookupCount+w.controllers[1].lookupCount != 0 {
+		t.Error("expected only the distant controller with a complete view to be asked")
+	}
+}

@@ -17,7 +17,9 @@ const (
 	inlinePeriod    = 50 * time.Millisecond
 	maxInlineBudget = 1024
 	probeInterval   = 20 * time.Millisecond
-	maxPollDelay    = 50 * time.Millisecond
+	// idleProbeInterval replaces probeInterval while sockets hardly wait.
+	idleProbeInterval = 10 * probeInterval
+	maxPollDelay      = 50 * time.Millisecond
 )
 
 // laneUsage counts a lane's cheap tasks in one inlinePeriod.
@@ -61,7 +63,8 @@ func (s *Scheduler) startPollProbe() {
 	if err != nil {
 		return
 	}
-	received := make(chan struct{}, 1)
+	// nextInterval carries the time until the next probe.
+	nextInterval := make(chan time.Duration, 1)
 	s.workers.Go(func() {
 		defer reader.Close()
 		var sentAt [8]byte
@@ -70,21 +73,24 @@ func (s *Scheduler) startPollProbe() {
 				return
 			}
 			s.adjustInlineBudget(s.readClock().Sub(clock.Instant(binary.BigEndian.Uint64(sentAt[:]))))
-			received <- struct{}{}
+			if s.inlineBudget.Load() == maxInlineBudget && s.previousPollDelay < maxPollDelay/10 {
+				nextInterval <- idleProbeInterval
+			} else {
+				nextInterval <- probeInterval
+			}
 		}
 	})
 	s.workers.Go(func() {
 		defer writer.Close()
-		for {
+		for interval := probeInterval; ; interval = <-nextInterval {
 			select {
 			case <-s.done:
 				return
-			case <-time.After(probeInterval):
+			case <-time.After(interval):
 			}
 			if _, err := writer.Write(binary.BigEndian.AppendUint64(nil, uint64(s.readClock()))); err != nil {
 				return
 			}
-			<-received
 		}
 	})
 }

@@ -913,8 +913,10 @@ type Status struct {
 	DirectoryDigest uint64 `protobuf:"fixed64,33,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// When a ticket that is issued now expires, in cluster time.
 	TicketExpiryMs int64 `protobuf:"varint,34,opt,name=ticket_expiry_ms,json=ticketExpiryMs,proto3" json:"ticket_expiry_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether routers are still connecting after the controller's start, so that its tickets and routes may be incomplete.
+	IsWarmingUp   bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -1057,6 +1059,13 @@ func (x *Status) GetTicketExpiryMs() int64 {
 		return x.TicketExpiryMs
 	}
 	return 0
+}
+
+func (x *Status) GetIsWarmingUp() bool {
+	if x != nil {
+		return x.IsWarmingUp
+	}
+	return false
 }
 
 // Changes tells a router which of its cached answers to ask for again. It is a
@@ -4729,7 +4738,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
 	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xe6\x04\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\x8a\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -4747,7 +4756,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"view_index\x18  \x01(\x04R\tviewIndex\x12)\n" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
-	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMsJ\x04\b\n" +
+	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
+	"\ris_warming_up\x18# \x01(\bR\visWarmingUpJ\x04\b\n" +
 	"\x10\v\"\xb3\x03\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +

@@ -463,6 +463,7 @@ func (m *Status) CloneVT() *Status {
 	r.ViewIndex = m.ViewIndex
 	r.DirectoryDigest = m.DirectoryDigest
 	r.TicketExpiryMs = m.TicketExpiryMs
+	r.IsWarmingUp = m.IsWarmingUp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2912,6 +2913,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.TicketExpiryMs != that.TicketExpiryMs {
+		return false
+	}
+	if this.IsWarmingUp != that.IsWarmingUp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5983,6 +5987,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWarmingUp {
+		i--
+		if m.IsWarmingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.TicketExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TicketExpiryMs))
@@ -10206,6 +10222,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.TicketExpiryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TicketExpiryMs))
 	}
+	if m.IsWarmingUp {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13962,6 +13981,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWarmingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWarmingUp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
