@@ -48,13 +48,15 @@ func TestLogRefusesThePendingBlockOfARemovedAdmin(t *testing.T) {
 	c.startNetwork() // The router vouches for the restarted majority.
 	removed := c.connect(c.enroll(&apiv1.Identity{Name: "removed", Admin: new(true)}), 2)
 	c.putObjects(&apiv1.Identity{Name: "scanner"}, &apiv1.Identity{Name: "stolen"})
-	c.loseQuorum(0, 1)
-	c.blockAt(removed, "scanner")
-	c.blockAt(c.admin, "stolen")
+	remaining := c.connect(c.plan.Admin, 2)
+	c.waitForReplication()
+	// The deletion precedes the blocks, because the router would carry an earlier block to the majority first.
 	c.stopControllers(2)
-	c.startController(0, controller.Options{})
-	c.startController(1, controller.Options{})
 	c.deleteObject(apiv1.Kind_KIND_IDENTITY, "removed")
+	c.stopControllers(0, 1)
+	c.startController(2, controller.Options{})
+	c.blockAt(removed, "scanner")
+	c.blockAt(remaining, "stolen")
 	c.startAll()
 	c.waitUntilBlocksSettle()
 	if scanner, stolen := c.isBlocked("scanner"), c.isBlocked("stolen"); scanner || !stolen {
