@@ -68,7 +68,7 @@ func (c *Controller) startListener() (err error) {
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.serverTLS.Load(), nil },
 	}
 	c.workers.Go(func() {
-		transport.ServeTLS(c.listener, config, func(conn *tls.Conn) {
+		transport.ServeTLS(c.listener, transport.LogVersionMismatches(config, c.options.Logger), func(conn *tls.Conn) {
 			switch conn.ConnectionState().NegotiatedProtocol {
 			case protocol.Control:
 				c.gateway.Load().ServeConn(conn)

@@ -176,7 +176,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
 	dial := b.options.Dial
 	if dial == nil {
-		dial = (&net.Dialer{KeepAliveConfig: KeepAlive}).DialContext
+		dial = (&net.Dialer{KeepAliveConfig: KeepAlive, Control: LimitSegmentSize}).DialContext
 	}
 	return dialTimed(ctx, dial, target, timeout)
 }

@@ -121,7 +121,8 @@ func Start(options Options) (*Router, error) {
 		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })
 	})
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.logger) })
-	r.workers.Go(func() { transport.ServeTLS(r.listener, r.credentials.ServerTLS(), r.serveConnection) })
+	serverTLS := transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger)
+	r.workers.Go(func() { transport.ServeTLS(r.listener, serverTLS, r.serveConnection) })
 	r.workers.Go(r.runTimers)
 	return r, nil
 }

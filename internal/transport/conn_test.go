@@ -48,20 +48,20 @@ func newClientConfig(protocol string) *tls.Config {
 }
 
 // startServer returns the address of a loopback server, and the connections that it accepts.
-func startServer(t testing.TB, protocols ...string) (string, <-chan *tls.Conn) {
+func startServer(t testing.TB, config *tls.Config) (string, <-chan *tls.Conn) {
 	t.Helper()
 	listener, err := TCP{}.Listen("127.0.0.1:0")
 	mustSucceed(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	accepted := make(chan *tls.Conn, 1)
-	go ServeTLS(listener, newServerConfig(t, protocols...), func(conn *tls.Conn) { accepted <- conn })
+	go ServeTLS(listener, config, func(conn *tls.Conn) { accepted <- conn })
 	return listener.Addr().String(), accepted
 }
 
 // connectPair returns the ends of a TLS connection on loopback.
 func connectPair(t testing.TB, limits Limits) (client, server *Conn) {
 	t.Helper()
-	address, accepted := startServer(t, protocol.Link)
+	address, accepted := startServer(t, newServerConfig(t, protocol.Link))
 	secured, err := DialTLS(t.Context(), TCP{}, address, newClientConfig(protocol.Link))
 	mustSucceed(t, err)
 	client = NewConn(secured, limits)
@@ -290,7 +290,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(encodeChunks(chunkHeader{frameType: 1, size: 3}, chunkHeader{}, chunkHeader{size: acknowledgmentSize}, chunkHeader{size: timedAcknowledgmentSize}))
 	f.Add(encodeChunks(chunkHeader{frameType: 2, lane: 1, size: 2}, chunkHeader{frameType: 3, lane: 8, size: 1}, chunkHeader{frameType: 2, lane: 1, isLast: true}))
 	// This answers the first probe.
-	f.Add(append(encodeChunks(chunkHeader{size: timedAcknowledgmentSize})[:headerSize], 0, 0, 0x40, 0, 1, 2, 3, 4))
+	f.Add(append(encodeChunks(chunkHeader{size: timedAcknowledgmentSize})[:headerSize], 0, 0, 0x10, 0x68, 1, 2, 3, 4))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		limits := Limits{MaxFrameSize: 100, MaxQueueSize: 1 << 20}
 		conn := NewConn(replayConn{input: bytes.NewReader(input)}, limits)

@@ -97,7 +97,9 @@ func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, ke
 	}
 	m.kernel = kernel
 	m.kernelReadAt = now
-	if kernel.retransmissionCount == 0 || now >= m.recoveringUntil {
+	// Behind so long a queue, the losses are the queue's and end with it.
+	hasOverflowed := kernel.queueDelay > maxStallDuration
+	if kernel.retransmissionCount == 0 || now >= m.recoveringUntil || hasOverflowed {
 		return delays
 	}
 	unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(limit))

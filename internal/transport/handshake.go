@@ -143,8 +143,8 @@ func checkVersion(localProtocols, peerProtocols []string) error {
 	return nil
 }
 
-// logVersionMismatches returns a config that logs the clients that it refuses for their protocol version.
-func logVersionMismatches(config *tls.Config) *tls.Config {
+// LogVersionMismatches returns a server's config that logs the clients that it refuses for their protocol version.
+func LogVersionMismatches(config *tls.Config, logger *slog.Logger) *tls.Config {
 	limiter := &rate.Sometimes{Interval: 10 * time.Second}
 	extended := config.Clone()
 	extended.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -157,7 +157,7 @@ func logVersionMismatches(config *tls.Config) *tls.Config {
 			selected = cmp.Or(replacement, config)
 		}
 		if err := checkVersion(selected.NextProtos, hello.SupportedProtos); err != nil {
-			limiter.Do(func() { slog.Warn("refused a connection", "peer", hello.Conn.RemoteAddr().String(), "error", err) })
+			limiter.Do(func() { logger.Warn("refused a connection", "peer", hello.Conn.RemoteAddr().String(), "error", err) })
 		}
 		return selected, nil
 	}
@@ -169,7 +169,6 @@ func logVersionMismatches(config *tls.Config) *tls.Config {
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	config = logVersionMismatches(config)
 	var pending handshakeLimiter
 	for {
 		conn, err := listener.Accept()

@@ -24,7 +24,7 @@ func checkNamesBothVersions(t *testing.T, text string) {
 }
 
 func TestOldServerIsRefusedByName(t *testing.T) {
-	address, _ := startServer(t, oldLink)
+	address, _ := startServer(t, newServerConfig(t, oldLink))
 	_, err := DialTLS(t.Context(), TCP{}, address, newClientConfig(protocol.Link))
 	if !errors.Is(err, ErrProtocolVersion) {
 		t.Fatalf("DialTLS returned %v, expected %v", err, ErrProtocolVersion)
@@ -42,9 +42,8 @@ func (l logLines) Write(line []byte) (int, error) {
 
 func TestOldClientIsRefusedByName(t *testing.T) {
 	lines := make(logLines, 1)
-	defer slog.SetDefault(slog.Default())
-	slog.SetDefault(slog.New(slog.NewTextHandler(lines, nil)))
-	address, _ := startServer(t, protocol.Edge, protocol.Link)
+	config := newServerConfig(t, protocol.Edge, protocol.Link)
+	address, _ := startServer(t, LogVersionMismatches(config, slog.New(slog.NewTextHandler(lines, nil))))
 	if _, err := DialTLS(t.Context(), TCP{}, address, newClientConfig(oldLink)); err == nil {
 		t.Fatal("the handshake succeeded")
 	}

@@ -36,6 +36,8 @@ const (
 type inFlightLimit struct {
 	delayMeter
 	size int
+	// isConfirmed says that the line has carried a good part of initialLimit without a queue.
+	isConfirmed bool
 	// foreign is the queue that the last drains did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
@@ -59,6 +61,8 @@ type limitRound struct {
 type limitReduction struct {
 	startedAt   clock.Instant
 	sampleCount int
+	// isSevere says that each queue was longer than any stall. On a thin line, more samples would take seconds.
+	isSevere bool
 	// maxSize is the greatest limit that a sample asked for.
 	maxSize int
 }
@@ -120,7 +124,7 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 		l.round = limitRound{startedAt: sample.answeredAt}
 	} else {
 		l.advanceRound(sample, isClear)
-		l.advanceReduction(sample, excessDelay > 0, size)
+		l.advanceReduction(sample, excessDelay, size)
 	}
 }
 
@@ -144,19 +148,31 @@ func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
 }
 
 // advanceReduction lowers the limit once every sample for a while has asked for that.
-func (l *inFlightLimit) advanceReduction(sample *delaySample, hasExcess bool, size int) {
+func (l *inFlightLimit) advanceReduction(sample *delaySample, excessDelay time.Duration, size int) {
 	reduction := &l.reduction
-	if !hasExcess {
+	l.isConfirmed = l.isConfirmed || excessDelay <= 0 && sample.inFlight >= initialLimit/4
+	if excessDelay <= 0 {
 		*reduction = limitReduction{}
 		return
 	}
 	if reduction.sampleCount == 0 {
 		reduction.startedAt = sample.answeredAt
+		reduction.isSevere = true
 	}
+	reduction.isSevere = reduction.isSevere && excessDelay > maxStallDuration
 	reduction.maxSize = max(reduction.maxSize, size)
 	reduction.sampleCount++
-	if reduction.sampleCount >= minReductionSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip) {
-		l.size = max(min(l.size, reduction.maxSize), l.size/4, minLimit)
-		*reduction = limitReduction{}
+	hasEnoughSamples := reduction.sampleCount >= minReductionSamples || reduction.isSevere
+	hasStood := hasEnoughSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip)
+	// The initial limit is a guess, which one sample can refute.
+	isRefuted := reduction.isSevere && !l.isConfirmed
+	if !hasStood && !isRefuted {
+		return
 	}
+	floor := l.size / 4
+	if reduction.isSevere {
+		floor = 0
+	}
+	l.size = max(min(l.size, reduction.maxSize), floor, minLimit)
+	*reduction = limitReduction{}
 }

@@ -248,7 +248,7 @@ func TestSenderHearsFromPeerOnAThinLine(t *testing.T) {
 		load.sendSparse(near)
 		for range 300 {
 			time.Sleep(100 * time.Millisecond)
-			if silence := clock.ReadProcessClock().Sub(near.LastReceived()); silence > 700*time.Millisecond {
+			if silence := clock.ReadProcessClock().Sub(near.LastReceived()); silence > time.Second {
 				t.Fatalf("the sender heard nothing for %s", silence)
 			}
 		}

@@ -11,6 +11,8 @@ const (
 	// minProbeInterval makes a write fill one packet, with its probe and its TLS record.
 	minProbeInterval = 1400
 	maxProbeInterval = 256 << 10
+	// firstProbeInterval applies until the first answer, so that a thin line is found before the limit fills it.
+	firstProbeInterval = 3 * minProbeInterval
 	// probePeriod is the time between the probes of a saturated hop.
 	probePeriod = 2 * time.Millisecond
 	// pacingGain is a saturated hop's greatest rate over its mean one. Without pacing,
@@ -52,6 +54,9 @@ func (w *window) inFlight() int { return int(w.sent - w.acknowledged) }
 // computeInterval returns the bytes between two probes.
 func (w *window) computeInterval() int {
 	interval := w.limit.size / 4
+	if !w.limit.latency.HasSample() {
+		interval = firstProbeInterval
+	}
 	if roundTrip := w.limit.latency.Smoothed(); w.limit.isSaturated() && roundTrip > 0 {
 		interval = min(interval, int(int64(w.limit.size)*int64(probePeriod)/int64(roundTrip)))
 	}
@@ -81,7 +86,8 @@ func (w *window) computeBudget(now clock.Instant) (budget sendBudget, canSend bo
 // recordSent counts a chunk of size bytes, and reports whether a probe must follow it.
 func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	w.sent += uint32(size)
-	if int(w.sent-w.intervalStart) < w.computeInterval() {
+	interval := w.computeInterval()
+	if int(w.sent-w.intervalStart) < interval {
 		return false
 	}
 	if w.limit.isSaturated() {
@@ -90,7 +96,7 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 		w.pacedUntil = max(w.pacedUntil, now.Add(-maxPacingCredit)).Add(time.Duration(share * float64(w.limit.computeExpectedRoundTrip())))
 	}
 	w.intervalStart = w.sent
-	isQuiet := !w.limit.isSaturated() && w.inFlight() < min(w.limit.size/4, maxProbeInterval)
+	isQuiet := !w.limit.isSaturated() && w.inFlight() < interval
 	return !isQuiet && len(w.probes) < maxPendingProbes
 }
 
