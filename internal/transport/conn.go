@@ -146,8 +146,9 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	}
 	var err error
 	canDelay := false
+	isBulk := circuit.class == classData && size > maxSparseSize
 	// The order of frames matters only if some of them must wait.
-	if c.queue == nil && c.output.size()+size <= maxWriteSize && c.window.hasRoom(size, now) {
+	if c.queue == nil && c.output.size()+size <= maxWriteSize && c.window.hasRoom(size, isBulk, now) {
 		err = fill(appendChunk(&c.output, chunkHeader{frameType: frame.frameType, flags: frame.flags, size: size}))
 		hasProbe := c.recordChunk(headerSize+size, now)
 		canDelay = circuit.class == classBackground && !hasProbe && c.output.size() < maxDelayedSize

@@ -144,6 +144,7 @@ func TestFlushDoesNotBlockOnAPeerThatNeverReads(t *testing.T) {
 	client, _ := connectPair(t, Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
 	// Only the socket stops this sender.
 	client.window.limit.size = 1 << 30
+	client.window.limit.provenSize = 1 << 28
 	var batch Batch
 	payload := make([]byte, 32<<10)
 	var err error

@@ -89,7 +89,7 @@ func (l *inFlightLimit) startDrain(sample *delaySample) {
 	l.drain = limitDrain{
 		period:    l.drain.period,
 		isActive:  true,
-		size:      max(emptySize*3/4, l.size/8),
+		size:      max(emptySize*3/4, l.size/8, minLimit),
 		startedAt: sample.answeredAt,
 		endsAt:    sample.answeredAt.Add(max(l.latency.Smoothed(), minDrainDuration)),
 	}

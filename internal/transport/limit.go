@@ -8,8 +8,10 @@ import (
 
 const (
 	initialLimit = 64 << 10
-	minLimit     = minProbeInterval
-	maxLimit     = 32 << 20
+	// initialBulkLimit is a second of a 64 kbit/s line. More would overflow its modem, and TCP would stall for seconds.
+	initialBulkLimit = 5 * minProbeInterval
+	minLimit         = minProbeInterval
+	maxLimit         = 32 << 20
 
 	// minTargetDelay is the least standing queue that a saturated hop keeps beneath the scheduler.
 	minTargetDelay = 9 * time.Millisecond
@@ -36,8 +38,8 @@ const (
 type inFlightLimit struct {
 	delayMeter
 	size int
-	// isConfirmed says that the line has carried a good part of initialLimit without a queue.
-	isConfirmed bool
+	// provenSize is the most that was in flight without a longer queue than allowed.
+	provenSize int
 	// foreign is the queue that the last drains did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
@@ -77,6 +79,11 @@ func (l *inFlightLimit) get(now clock.Instant) int {
 		return l.drain.size
 	}
 	return l.size
+}
+
+// getBulk returns the limit for the data class, except its sparse frames.
+func (l *inFlightLimit) getBulk(now clock.Instant) int {
+	return min(l.get(now), max(initialBulkLimit, 3*l.provenSize))
 }
 
 // recordBlocked records that the hop delayed a frame.
@@ -150,8 +157,8 @@ func (l *inFlightLimit) advanceRound(sample *delaySample, isClear bool) {
 // advanceReduction lowers the limit once every sample for a while has asked for that.
 func (l *inFlightLimit) advanceReduction(sample *delaySample, excessDelay time.Duration, size int) {
 	reduction := &l.reduction
-	l.isConfirmed = l.isConfirmed || excessDelay <= 0 && sample.inFlight >= initialLimit/4
 	if excessDelay <= 0 {
+		l.provenSize = max(l.provenSize, sample.inFlight)
 		*reduction = limitReduction{}
 		return
 	}
@@ -165,7 +172,7 @@ func (l *inFlightLimit) advanceReduction(sample *delaySample, excessDelay time.D
 	hasEnoughSamples := reduction.sampleCount >= minReductionSamples || reduction.isSevere
 	hasStood := hasEnoughSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip)
 	// The initial limit is a guess, which one sample can refute.
-	isRefuted := reduction.isSevere && !l.isConfirmed
+	isRefuted := reduction.isSevere && l.provenSize < initialBulkLimit
 	if !hasStood && !isRefuted {
 		return
 	}

@@ -11,7 +11,7 @@ const (
 	// minProbeInterval makes a write fill one packet, with its probe and its TLS record.
 	minProbeInterval = 1400
 	maxProbeInterval = 256 << 10
-	// firstProbeInterval applies until the first answer, so that a thin line is found before the limit fills it.
+	// firstProbeInterval applies until more is proven, so that a thin line is found before the limit fills it.
 	firstProbeInterval = 3 * minProbeInterval
 	// probePeriod is the time between the probes of a saturated hop.
 	probePeriod = 2 * time.Millisecond
@@ -54,8 +54,8 @@ func (w *window) inFlight() int { return int(w.sent - w.acknowledged) }
 // computeInterval returns the bytes between two probes.
 func (w *window) computeInterval() int {
 	interval := w.limit.size / 4
-	if !w.limit.latency.HasSample() {
-		interval = firstProbeInterval
+	if w.limit.provenSize < interval {
+		interval = min(interval, max(firstProbeInterval, w.limit.provenSize))
 	}
 	if roundTrip := w.limit.latency.Smoothed(); w.limit.isSaturated() && roundTrip > 0 {
 		interval = min(interval, int(int64(w.limit.size)*int64(probePeriod)/int64(roundTrip)))
@@ -64,20 +64,27 @@ func (w *window) computeInterval() int {
 }
 
 // hasRoom reports whether size more bytes are within the limit.
-func (w *window) hasRoom(size int, now clock.Instant) bool {
-	return w.inFlight()+size <= w.limit.get(now) && !w.isPaced(now)
+func (w *window) hasRoom(size int, isBulk bool, now clock.Instant) bool {
+	return w.inFlight()+size <= w.selectLimit(isBulk, now) && !w.isPaced(now)
+}
+
+func (w *window) selectLimit(isBulk bool, now clock.Instant) int {
+	if isBulk {
+		return w.limit.getBulk(now)
+	}
+	return w.limit.get(now)
 }
 
 func (w *window) isPaced(now clock.Instant) bool { return w.pacedUntil != 0 && now < w.pacedUntil }
 
 // computeBudget returns what the scheduler may send next, if anything.
-func (w *window) computeBudget(now clock.Instant) (budget sendBudget, canSend bool) {
+func (w *window) computeBudget(hasData bool, now clock.Instant) (budget sendBudget, canSend bool) {
 	interval := w.computeInterval()
 	limit := w.limit.get(now)
 	budget = sendBudget{
 		quantum:         interval,
 		fragmentSize:    max(interval-int(w.sent-w.intervalStart)-headerSize, minFragmentSize),
-		isExpeditedOnly: int(int32(w.intervalStart-w.acknowledged)) >= limit || w.isPaced(now),
+		isExpeditedOnly: int(int32(w.intervalStart-w.acknowledged)) >= w.selectLimit(hasData, now) || w.isPaced(now),
 		markDelay:       max(minMarkDelay, w.limit.latency.Smoothed()),
 	}
 	return budget, w.inFlight() < limit+interval+max(minExpeditedSize, limit/4)

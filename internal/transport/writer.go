@@ -173,7 +173,7 @@ func (c *Conn) takeOutput() *buffer {
 
 func (c *Conn) dequeueChunks(now clock.Instant) {
 	for c.queue != nil && c.output.size() < maxWriteSize {
-		budget, canSend := c.window.computeBudget(now)
+		budget, canSend := c.window.computeBudget(c.queue.root.tiers[classData] != nil, now)
 		if c.state == stateClosing {
 			// The reader may have stopped, and then no acknowledgment opens the window.
 			canSend = true

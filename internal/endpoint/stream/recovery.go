@@ -12,6 +12,10 @@ const (
 	overdueMargin = 15 * time.Millisecond
 	// moveMargin is the least time beyond the round trip that a ping's answer may take.
 	moveMargin = 10 * time.Millisecond
+	// These three define computeCongestedMargin.
+	maxUncongestedDelay   = 100 * time.Millisecond
+	congestedMarginFactor = 8
+	maxCongestedMargin    = 8 * time.Second
 	// maxProbeInterval bounds the backoff of probes for an overdue acknowledgment.
 	maxProbeInterval = 2 * time.Second
 	// maxIdleProbeInterval bounds the backoff of probes for a closed window.
@@ -212,7 +216,7 @@ func (m *Machine) probeRoutes(now clock.Instant) {
 	if alternate := m.routes.Select(m.route, int(r.timeoutCount-1)); alternate != m.route {
 		// Data is repeated until the current route first answers. From then on it is known to be queued.
 		isQueued := r.timeoutCount != r.unansweredCount || m.routes[m.route].provenAt > r.armedAt
-		if m.sender.flightSize() > 0 && !m.isStopped && !isQueued {
+		if m.sender.isRepairable() && !m.isStopped && !isQueued {
 			m.sendRepair(now, alternate, FlagPing)
 		} else {
 			m.transmit(now, alternate, protocol.FlagRepair|protocol.FlagUrgent, Segment{Flags: FlagPing})
@@ -294,11 +298,20 @@ func (m *Machine) handlePong(now clock.Instant, route Route) {
 	if r.moveAt == clock.Never {
 		r.candidate = route
 		r.moveAt = r.probedAt.Add(max(now.Sub(r.probedAt), min(m.latency.Minimum(), m.estimate*5/4))*5/4 + moveMargin)
+		if m.sender.flightSize() >= minSegmentSize {
+			r.moveAt = r.moveAt.Add(computeCongestedMargin(now.Sub(r.probedAt) - m.latency.Minimum()))
+		}
 		// The first repair may have repeated bytes whose acknowledgment was lost. These are the ones that the peer lacks.
-		if m.sender.flightSize() > 0 && r.timeoutCount == 0 {
+		if m.sender.isRepairable() && r.timeoutCount == 0 {
 			m.sendRepair(now, route, 0)
 		}
 	}
+}
+
+// computeCongestedMargin returns the extra wait before a move to a route whose answer took queueDelay
+// too long. Both routes then share a full line, on which the data in flight is queued and not lost.
+func computeCongestedMargin(queueDelay time.Duration) time.Duration {
+	return min(congestedMarginFactor*max(0, queueDelay-maxUncongestedDelay), maxCongestedMargin)
 }
 
 // leaveFailedRoute moves the stream to a better route if its own has failed, or is retired and idle.

@@ -46,6 +46,10 @@ func (s *sender) endOffset() uint64 {
 
 func (s *sender) flightSize() int { return int(s.next - s.acked) }
 
+// isRepairable reports whether repeating a little of the data in flight can help. For a bulk
+// transfer it cannot, and on a thin line it would displace the transfer itself.
+func (s *sender) isRepairable() bool { return s.flightSize() > 0 && s.flightSize() < minSegmentSize }
+
 // isBlocked reports whether data waits for the peer's window.
 func (s *sender) isBlocked() bool { return s.next < s.written && s.next >= s.limit }
 
