@@ -7,7 +7,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,15 +19,18 @@ type slowNetwork struct {
 	transport.TCP
 	lookupTime, roundTrip time.Duration
 	// byteTime is the time that a byte occupies the uplink.
-	byteTime  time.Duration
-	dialCount atomic.Int64
+	byteTime time.Duration
 
 	mutex  sync.Mutex
 	freeAt time.Time
+	// dialed lists the address of each dial.
+	dialed []string
 }
 
 func (n *slowNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	n.dialCount.Add(1)
+	n.mutex.Lock()
+	n.dialed = append(n.dialed, address)
+	n.mutex.Unlock()
 	select {
 	case <-time.After(n.lookupTime + n.roundTrip):
 	case <-ctx.Done():
@@ -109,7 +111,15 @@ func TestHostKeepsItsRoutersOnAThinUplink(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	received, err := io.ReadAll(conn)
-	if !bytes.Equal(received, file) || err != nil || network.dialCount.Load() != 2 {
-		t.Errorf("size=%d error=%v dial_count=%d, expected %d bytes and one dial for each router", len(received), err, network.dialCount.Load(), len(file))
+	if !bytes.Equal(received, file) || err != nil {
+		t.Errorf("size=%d error=%v, expected the file's %d bytes", len(received), err, len(file))
+	}
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	for _, name := range []string{"edge-3", "edge-4"} {
+		first := slices.Index(network.dialed, c.nodes[name].address)
+		if first < 0 || slices.Contains(network.dialed[first+1:], c.nodes[name].address) {
+			t.Errorf("dialed %v, expected one dial of %s at %s", network.dialed, name, c.nodes[name].address)
+		}
 	}
 }
