@@ -52,3 +52,28 @@ One run each, seed 1, on a shared machine.
 | `host-speaks-first` | The host's first message waits 1.7 s after a transit router's death and 41 s after an egress's (p99). After an ingress's reset, 125 of 397 had not arrived 25 s later. |
 | `host-loss` | 430 dials for each connect while the hosts are dead, and each connect to them takes its whole 10 s to fail. |
 | `site-outages` | 6.1 connection attempts for each connect while the routers are frozen. After the devices' power cut, hosts still serve 482 streams 62 s after the run. The run was void for lag. |
+| `split-controllers` | 610 of 2,738 warm connects fail, at up to 40 dials for each. |
+| `site-cut-off` | 3,792 of 3,915 connects to the site's own services fail. |
+
+## What they found in the new data plane
+
+The same scenarios, seed 1, within half an hour of its first run.
+
+| Scenario | Result |
+|---|---|
+| `router-deaths` | Gap p99 at most 215 ms for a transit or egress router, and 396 ms for an ingress, with either end sending. |
+| `host-speaks-first` | p99 at most 203 ms. |
+| `no-controller` | 0 of 15,100 connects fail in 302 s. |
+| `split-controllers` | None fails. |
+| `busy-site` | None fails, and p99.9 is 241 ms. But echoes waited up to 2.1 s, until the scheduler let a circuit with nothing queued go first. Seeds 1 and 2 pass since. |
+| `host-loss` | Two of six hosts bound 10 s late after starting with their routers: a router did not tell devices that it had gained a controller. Fixed. Dials were still 54 for each connect, and 10 once devices backed off. |
+| `site-cut-off` | 268 of 3,915 fail, all at a site with three routers whose host binds through two. A site's routers have no links among them. |
+
+## Corrections to the simulator
+
+- The first "expected failure" label reused the rules' ground truth, which errs toward excusing the product. It called 652 failures of
+  v0.2.0's `split-controllers` expected. A label now needs a fault that certainly forced the failure.
+- The connect timeout first covered a whole large reply. In `busy-site` with seed 2, two 100 KB replies began within 171 ms and
+  missed 10 s, on a line shared with about 100 transfers. The timeout is defined for the first byte, so the rest now fails only on a stall.
+- `overload.yaml` was void by construction, because its generator shares the exhausted processors. A window can now declare the overload.
+  On 4 shared processors at scale 0.5, streams still stalled until about 10 s after the load fell, so the scenario does not pass by that change.

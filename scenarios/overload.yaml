@@ -43,5 +43,6 @@ faults:
 
 windows:
   - {name: before, from: 0s, until: 15s}
-  - {name: overload, from: 15s, until: 25s}
+  # This includes the 5 s for recovery.
+  - {name: overload, from: 15s, until: 30s, overloaded: true}
   - {name: recovered, from: 30s, until: 60s, warm_goal: 150ms, cold_goal: 250ms}

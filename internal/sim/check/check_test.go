@@ -134,6 +134,9 @@ func TestRulingsExcuseEvents(t *testing.T) {
 			h.Connects = append(h.Connects, history.Connect{Identity: 8, Start: 140 * second, Access: history.AccessRevoked})
 		},
 		"a grant may take 2 s": addGrantedConnect(7*second, apierror.PermissionDenied),
+		"a stream may stall within a planned overload": func(h *history.History) {
+			h.Runs[0].Overloads, h.Gaps[0].Stream = []history.Window{{Start: 49 * second, End: 52 * second}}, 1
+		},
 		"a circuit may be held for 60 s": func(h *history.History) {
 			h.Residues = []history.Residue{{ClosedAt: 301 * second, At: 360 * second, CircuitCount: 1}}
 		},
@@ -264,6 +267,9 @@ var violations = []violation{
 
 	{"two owners", "P5", "one owner", func(h *history.History) { h.OwnershipViolations = make([]history.OwnershipViolation, 1) }},
 	{"intact stream stalls", "P5", "keeps flowing", func(h *history.History) { h.Gaps[0].Stream = 1 }},
+	{"stall outlasts a planned overload", "P5", "keeps flowing", func(h *history.History) {
+		h.Runs[0].Overloads, h.Gaps[0].Stream = []history.Window{{Start: 49 * second, End: 51 * second}}, 1
+	}},
 	{"stream stalls before its path breaks", "P5", "keeps flowing", func(h *history.History) { h.Gaps[0].Start, h.Gaps[0].End = 30*second, 32*second }},
 	{"token expiry closes a stream", "P5", "keeps flowing", func(h *history.History) { h.Streams[0].End, h.Streams[0].Code = 150*second, apierror.Unauthenticated }},
 	{"transfer fails on an intact path", "P5", "keeps flowing", func(h *history.History) {

@@ -101,7 +101,7 @@ func (a *Analysis) checkCircuits(result *Result) {
 			flowing.addViolation("stream %d on path %v ended with %s at %s", stream.ID, stream.Path, describeCode(stream.Code), stream.End)
 		}
 		for _, gap := range a.gaps[stream.ID] {
-			if gap.End-gap.Start > intactGapLimit && a.isPathIntact(firstBreak, gap.Start, gap.End) {
+			if gap.End-gap.Start > intactGapLimit && !a.run.IsOverloaded(gap.Start, gap.End) && a.isPathIntact(firstBreak, gap.Start, gap.End) {
 				flowing.addViolation("stream %d on path %v waited %s for a reply from %s", stream.ID, stream.Path, gap.End-gap.Start, gap.Start)
 			}
 		}

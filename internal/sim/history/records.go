@@ -9,6 +9,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -78,6 +79,13 @@ type Run struct {
 	RemovesEndpoints bool
 	IsTicketCacheOff bool
 	LatencyGoals     []LatencyGoal
+	// Overloads are the windows in which the scenario means to exhaust the processors.
+	Overloads []Window
+}
+
+// IsOverloaded reports whether [from, to] lies within one of Overloads.
+func (r *Run) IsOverloaded(from, to time.Duration) bool {
+	return slices.ContainsFunc(r.Overloads, func(window Window) bool { return window.Start <= from && to <= window.End })
 }
 
 // LatencyGoal bounds the p99.9 time to the first byte in a window. 0 means no goal.

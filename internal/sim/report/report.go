@@ -93,7 +93,7 @@ func (r *Report) findVoidReasons() {
 	}
 	var lags []time.Duration
 	for _, connect := range recorded.Connects {
-		if connect.Start >= 0 {
+		if connect.Start >= 0 && !recorded.Run().IsOverloaded(connect.Start, connect.Start) {
 			lags = append(lags, connect.Lag)
 		}
 	}

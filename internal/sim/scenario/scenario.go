@@ -121,6 +121,8 @@ type Window struct {
 	Name  string        `yaml:"name"`
 	From  time.Duration `yaml:"from"`
 	Until time.Duration `yaml:"until"`
+	// Overloaded means that the machine is meant to be too small for the load, so lag and stalls within the window are expected.
+	Overloaded bool `yaml:"overloaded"`
 	// WarmGoal and ColdGoal, if either is set, replace the report's goals for the p99.9 latency.
 	WarmGoal time.Duration `yaml:"warm_goal"`
 	ColdGoal time.Duration `yaml:"cold_goal"`

@@ -225,6 +225,9 @@ func (s *supervisor) describeRun() history.Run {
 	}
 	for _, window := range source.Windows {
 		run.Windows = append(run.Windows, history.Window{Name: window.Name, Start: window.From, End: window.Until})
+		if window.Overloaded {
+			run.Overloads = append(run.Overloads, run.Windows[len(run.Windows)-1])
+		}
 		if window.WarmGoal > 0 || window.ColdGoal > 0 {
 			run.LatencyGoals = append(run.LatencyGoals, history.LatencyGoal{Window: window.Name, Warm: window.WarmGoal, Cold: window.ColdGoal})
 		}
