@@ -23,9 +23,11 @@ demo: build
 
 # Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
 # The promise check runs alone: it fails if it gets no CPU for half of its run.
+# The data plane's simulation has one goroutine, and runs ten times as many seeds without the race detector.
 test:
 	go test -race -exec true ./... > /dev/null
-	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v /test/promises)
+	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /dataplane/simulation)
+	go test -count 1 ./internal/dataplane/simulation
 	go test -race -count 1 -timeout 30m ./test/promises
 
 lint: bin/golangci-lint

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
@@ -22,8 +24,9 @@ import (
 const (
 	// beaconInterval is longer than a gateway's, because signatures dominate the cost of a seed.
 	beaconInterval = 30 * time.Second
-	// collectInterval and recordRetention are as in package gateway.
+	// collectInterval is a gateway's time between early statuses.
 	collectInterval = 100 * time.Millisecond
+	// recordRetention is as in package gateway.
 	recordRetention = 30 * time.Second
 )
 
@@ -71,7 +74,7 @@ type peer struct {
 func (w *world) addController(id int) {
 	c := &controller{store: store.New()}
 	c.process = w.addProcess(fmt.Sprint("controller-", id), id%2, c.startGateway)
-	c.process.controller = c
+	c.controller = c
 	c.credentials = w.credentials.issued[c.name]
 	c.lease = lease.New(c)
 	w.controllers = append(w.controllers, c)
@@ -212,7 +215,7 @@ func (c *controller) runTick(now clock.Instant) {
 	c.sendStatuses(c.peers...)
 }
 
-// collectChanges sends an early Status after a change of presence.
+// collectChanges sends an early Status when a gateway would.
 func (c *controller) collectChanges(clock.Instant) {
 	state := c.authority.ReadState()
 	changes := c.network.CollectChanges(&state)
@@ -224,9 +227,12 @@ func (c *controller) collectChanges(clock.Instant) {
 	slices.SortFunc(changes.LostLinks, func(a, b *wirev1.Link) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
 	slices.Sort(changes.AvoidedRouters)
 	for _, p := range c.peers {
-		p.changes = changes.CloneVT()
+		p.changes = cmp.Or(p.changes, new(wirev1.Changes))
+		proto.Merge(p.changes, changes)
 	}
-	c.sendStatuses(c.peers...)
+	if len(changes.AvoidedRouters) > 0 || len(changes.Presence) > 0 && !c.isLargeCluster {
+		c.sendStatuses(c.peers...)
+	}
 }
 
 func (c *controller) sendStatuses(receivers ...*peer) {
@@ -240,6 +246,7 @@ func (c *controller) sendStatuses(receivers ...*peer) {
 		CanLogin: state.CheckLease(lease.Login) == nil, CanDial: state.CheckLease(lease.Dial) == nil,
 		Beacon: c.beacon, BeaconAgeMs: nowMs - c.beacon.GetTimeMs(), Region: regionNames[c.region],
 		IsLeader: c.findLeader() == c && state.Status.Quorum, ViewIndex: state.Snapshot.ViewVersion(), TicketExpiryMs: state.ServeDeadlineMs(),
+		IsWarmingUp: c.network.IsWarmingUp(),
 	}
 	for _, p := range receivers {
 		status.Changes = p.takeChanges(state.Snapshot)

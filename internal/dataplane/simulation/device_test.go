@@ -41,7 +41,7 @@ type device struct {
 func (w *world) addDevice(service string, routerIDs ...int) *device {
 	d := &device{id: ids.Identity(len(w.devices) + 1), service: service}
 	d.process = w.addProcess(fmt.Sprint("device-", d.id), 0, d.startMachine)
-	d.process.device = d
+	d.device = d
 	credentials := *w.credentials.issued[d.name]
 	d.credentials = &credentials
 	for _, id := range routerIDs {

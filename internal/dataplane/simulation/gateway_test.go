@@ -161,19 +161,10 @@ func (p *peer) decideDial(state *decision.State, request *wirev1.DialRequest) (*
 	offer := must(batch.BuildOffer(service, ids.Binding(request.Binding)))
 	reply.Ticket = offer.Ticket
 	reply.Routes = batch.Routes
-	if err = batch.CheckOffer(&offer); err != nil && p.isWarmingUp() {
+	if err = batch.CheckOffer(&offer); err != nil && p.network.IsWarmingUp() {
 		err = apierror.New(apierror.NotReady, "routers are still connecting: %v", err)
 	}
 	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, err
-}
-
-func (c *controller) isWarmingUp() bool {
-	for _, p := range c.peers {
-		if p.reporter == nil {
-			return time.Duration(c.readProcessClock()) < 5*time.Second
-		}
-	}
-	return false
 }
 
 func (p *peer) issueTickets(state *decision.State, request *wirev1.TicketRequest) (*wirev1.ControllerMessage, error) {

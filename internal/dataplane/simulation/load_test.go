@@ -36,7 +36,6 @@ func (p *process) spend(l *loadRecord, size int) {
 	}
 	l.updatedAt = p.now
 	l.debt += float64(1 + size/loadUnitSize)
-	p.greatestDebt = max(p.greatestDebt, l.debt)
 	if l.debt > loadBurst {
 		p.fail(invariantLoad, "%s has sent %d frames or requests more than its useful work allows", p.name, loadBurst)
 	}

@@ -38,7 +38,7 @@ type router struct {
 func (w *world) addRouter(id int) {
 	r := &router{id: ids.Router(id)}
 	r.process = w.addProcess(fmt.Sprint("router-", id), (id-1)/2%2, r.startNode)
-	r.process.router = r
+	r.router = r
 	r.credentials = w.credentials.issued[r.name]
 	r.exchangeKey = r.credentials.ExchangeKey()
 	w.routers = append(w.routers, r)

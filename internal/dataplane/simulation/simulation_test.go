@@ -4,17 +4,21 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 const (
-	defaultSeedCount = 120
-	maxFailureCount  = 20
+	defaultSeedCount = 300
+	// raceSeedCount is small, because the race detector makes a seed ten times slower and finds nothing on one goroutine.
+	raceSeedCount   = 12
+	maxFailureCount = 20
 	// shortLimit lets a run outlast both limits.
 	shortLimit = 10 * time.Second
 )
@@ -22,7 +26,27 @@ const (
 // profile schedules the faults of one kind of run, and says which promises hold during them.
 type profile func(w *world, period time.Duration)
 
-var profiles = []profile{changePolicy, failControllers, failOneRouterAtATime, failEverything, outlastLimits, compromiseOneRouter}
+// runKind is a profile with the settings that suit it.
+type runKind struct {
+	scheduleFaults profile
+	limits         []time.Duration
+	periods        []time.Duration
+}
+
+var (
+	defaultLimits = []time.Duration{lease.DefaultLimit}
+	mixedLimits   = []time.Duration{lease.DefaultLimit, lease.DefaultLimit, shortLimit}
+	usualPeriods  = []time.Duration{30 * time.Second}
+	runKinds      = []runKind{
+		{changePolicy, defaultLimits, usualPeriods},
+		{failControllers, defaultLimits, usualPeriods},
+		{failOneRouterAtATime, defaultLimits, usualPeriods},
+		// The long period outlasts every timeout of an established stream.
+		{failEverything, mixedLimits, []time.Duration{5 * time.Second, 30 * time.Second, 90 * time.Second}},
+		{outlastLimits, []time.Duration{shortLimit}, usualPeriods},
+		{compromiseOneRouter, mixedLimits, usualPeriods},
+	}
+)
 
 func changePolicy(w *world, period time.Duration) {
 	w.isHealthy = true
@@ -108,17 +132,12 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 	if isTraced {
 		w.enableTrace()
 	}
-	kind := int(seed % uint64(len(profiles)))
-	period := 30 * time.Second
+	kind := runKinds[seed%uint64(len(runKinds))]
+	period := drawItem(w, kind.periods...)
+	w.limit = drawItem(w, kind.limits...)
 	w.isCacheOff = w.random.IntN(4) == 0
+	w.isLargeCluster = w.random.IntN(2) == 0
 	w.regionLatency = drawItem(w, 2*time.Millisecond, 20*time.Millisecond, 45*time.Millisecond)
-	if kind == 4 || kind > 2 && w.random.IntN(3) == 0 {
-		w.limit = shortLimit
-	}
-	if kind == 3 && w.limit != shortLimit {
-		// The long period outlasts every timeout of an established stream.
-		period = drawItem(w, 5*time.Second, period, 90*time.Second)
-	}
 	w.addDevices()
 	w.startAll()
 	for _, client := range w.clients {
@@ -126,7 +145,7 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 		client.dial(drawItem(w, serviceNames...), w.drawPattern())
 	}
 	w.runFor(time.Second)
-	profiles[kind](w, period)
+	kind.scheduleFaults(w, period)
 	for range 5 + w.random.IntN(20) {
 		w.schedule(w.drawDuration(0, period), func() {
 			if client := drawItem(w, w.clients...); client.state == stateRunning {
@@ -144,7 +163,7 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 	w.runFor(period)
 	w.isWorkloadOver = true
 	w.checkAfterFaults()
-	if seed/uint64(len(profiles))%8 == 0 {
+	if seed/uint64(len(runKinds))%8 == 0 {
 		w.checkAccesses()
 	}
 	return w
@@ -187,7 +206,11 @@ func readSetting(t *testing.T, name string, fallback uint64) (value uint64, isSe
 
 func TestSimulation(t *testing.T) {
 	firstSeed, _ := readSetting(t, "HOLDFAST_FIRST_SEED", 0)
-	seedCount, _ := readSetting(t, "HOLDFAST_SEEDS", defaultSeedCount)
+	seedCount := uint64(defaultSeedCount)
+	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		seedCount = raceSeedCount
+	}
+	seedCount, _ = readSetting(t, "HOLDFAST_SEEDS", seedCount)
 	onlySeed, isTraced := readSetting(t, "HOLDFAST_SEED", 0)
 	if isTraced {
 		firstSeed = onlySeed
@@ -220,7 +243,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
-	seedCount, _ := readSetting(t, "HOLDFAST_SEEDS", uint64(len(profiles)))
+	seedCount, _ := readSetting(t, "HOLDFAST_SEEDS", uint64(len(runKinds)))
 	for seed := range seedCount {
 		first, second := runSeed(t, seed, false), runSeed(t, seed, false)
 		if first.eventCount != second.eventCount || !maps.Equal(first.counts, second.counts) || first.random.Uint64() != second.random.Uint64() {

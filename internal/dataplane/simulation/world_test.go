@@ -40,6 +40,8 @@ type world struct {
 	limit         time.Duration
 	regionLatency time.Duration
 	isCacheOff    bool
+	// isLargeCluster makes controllers announce listeners as late as they do to many routers.
+	isLargeCluster bool
 
 	processes               []*process
 	controllers             []*controller
@@ -75,7 +77,6 @@ type world struct {
 	counts       map[string]int
 	eventCount   int
 	longestDelay time.Duration
-	greatestDebt float64
 }
 
 // newWorld returns controllers and routers that have not started.
