@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -119,7 +120,7 @@ func (n *Network) propagateLiveness(router *routerState, previous, next *reachab
 	} else if next.isSuspect && !previous.isSuspect {
 		n.notices.avoidedRouters = append(n.notices.avoidedRouters, uint32(router.id))
 	}
-	for peerID := range router.lastLinks {
+	for _, peerID := range sortRouterIDs(router.lastLinks) {
 		if peer := n.routers[peerID]; peer != nil && !peer.transit {
 			n.refreshRouter(peer)
 		}
@@ -155,7 +156,7 @@ func (n *Network) judgeRouter(router *routerState, now clock.Instant) {
 	if evidence.isSuspect && !router.reachability.Load().alive && !evidence.isLossAnnounced {
 		n.noteLoss(router)
 		// Its edge routers have lost these links too. If they failed with it, nobody else can say so.
-		for peerID := range router.lastLinks {
+		for _, peerID := range sortRouterIDs(router.lastLinks) {
 			if peer := n.routers[peerID]; peer != nil && !peer.transit {
 				n.noteLinkLoss(router, peerID)
 			}
@@ -172,7 +173,7 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	now := n.options.ReadClock()
 	n.mutex.Lock()
 	n.advanceWarmUp(state, now)
-	for router := range n.watched {
+	for _, router := range slices.SortedFunc(maps.Keys(n.watched), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) }) {
 		n.judgeRouter(router, now)
 	}
 	maps.DeleteFunc(n.listenerLostAt, func(_ ids.Service, lostAt clock.Instant) bool { return now.Sub(lostAt) > hostReturnTimeout })

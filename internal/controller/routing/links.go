@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"hash/fnv"
+	"maps"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -114,16 +115,21 @@ func (n *Network) reindexLinks() {
 	}
 }
 
+// sortRouterIDs orders updates that depend on each other, so that the same reports cause the same notices.
+func sortRouterIDs[Value any](routers map[ids.Router]Value) []ids.Router {
+	return slices.Sorted(maps.Keys(routers))
+}
+
 func (n *Network) replaceLinks(router *routerState, links map[ids.Router]linkReport) {
 	previous := router.links
 	router.links = links
-	for peerID := range previous {
+	for _, peerID := range sortRouterIDs(previous) {
 		n.refreshLink(router, peerID)
 	}
-	for peerID := range links {
+	for _, peerID := range sortRouterIDs(links) {
 		n.refreshLink(router, peerID)
 	}
-	for peerID := range router.reportedBy {
+	for _, peerID := range sortRouterIDs(router.reportedBy) {
 		n.refreshLink(router, peerID)
 	}
 	n.refreshRouter(router)
@@ -132,7 +138,7 @@ func (n *Network) replaceLinks(router *routerState, links map[ids.Router]linkRep
 func (n *Network) dropLastLinks(router *routerState) {
 	previous := router.lastLinks
 	router.lastLinks = nil
-	for peerID := range previous {
+	for _, peerID := range sortRouterIDs(previous) {
 		n.refreshLink(router, peerID)
 	}
 }
@@ -239,8 +245,8 @@ func (n *Network) inferIncarnation(router *routerState) bool {
 		if isUp && report.peerIncarnation == router.incarnation {
 			return true
 		}
-		// A neighbor's last links may be older than the known incarnation.
-		if isUp && neighbor.links != nil {
+		// A neighbor's last links may be older than the known incarnation. Among rivals any fixed choice will do.
+		if isUp && neighbor.links != nil && (reported == router.incarnation || report.peerIncarnation > reported) {
 			reported = report.peerIncarnation
 		}
 	}

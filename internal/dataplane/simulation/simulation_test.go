@@ -243,8 +243,9 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	firstSeed, _ := readSetting(t, "HOLDFAST_FIRST_SEED", 0)
 	seedCount, _ := readSetting(t, "HOLDFAST_SEEDS", uint64(len(runKinds)))
-	for seed := range seedCount {
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		first, second := runSeed(t, seed, false), runSeed(t, seed, false)
 		if first.eventCount != second.eventCount || !maps.Equal(first.counts, second.counts) || first.random.Uint64() != second.random.Uint64() {
 			t.Errorf("seed=%d: the first run took %d steps, and the second %d", seed, first.eventCount, second.eventCount)
