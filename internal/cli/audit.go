@@ -36,7 +36,9 @@ func (a *application) newAuditCommand() *cobra.Command {
 		Example: "  holdfast audit --subject scanner-0001 --since 1h --no-follow\n  holdfast audit --type denial",
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			flags := command.Flags()
-			if file, isFile := a.stdout.(*os.File); !flags.Changed("output") && !(isFile && term.IsTerminal(int(file.Fd()))) {
+			file, isFile := a.stdout.(*os.File)
+			isTerminal := isFile && term.IsTerminal(int(file.Fd()))
+			if !flags.Changed("output") && !isTerminal {
 				a.format = output.JSON
 			}
 			filter.SinceMs = since.Milliseconds()

@@ -70,7 +70,8 @@ func (r *segmentReader) appendMatches(matches []match, segment candidate, filter
 	subject, dropped := []byte(filter.Subject), []byte(TypeDropped)
 	hasDropped := bytes.Contains(records, dropped)
 	for record := range SplitRecords(records) {
-		if !bytes.Contains(record, subject) && !(hasDropped && bytes.Contains(record, dropped)) {
+		mayMatch := bytes.Contains(record, subject) || hasDropped && bytes.Contains(record, dropped)
+		if !mayMatch {
 			continue
 		}
 		if timeMs, isMatch := filter.Match(record); isMatch {
