@@ -137,9 +137,9 @@ func (c *Client) Shutdown(ctx context.Context) error {
 	for {
 		var lingeringCount int
 		var failure error
-		c.Run(func(_ clock.Instant, machine *Machine) {
+		c.Run(func(now clock.Instant, machine *Machine) {
 			var failures []error
-			lingeringCount, failures = machine.CheckShutdown()
+			lingeringCount, failures = machine.CheckShutdown(now)
 			failure = errors.Join(failures...)
 		})
 		if lingeringCount == 0 {

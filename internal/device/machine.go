@@ -221,10 +221,11 @@ func (m *Machine) findAttachment(id ids.Router) *Attachment {
 
 // CheckShutdown counts the closed streams whose data is not yet acknowledged, and
 // returns the failures of such streams since its first call.
-func (m *Machine) CheckShutdown() (lingeringCount int, failures []error) {
+func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, failures []error) {
 	m.isShuttingDown = true
 	for _, channel := range m.listChannels() {
 		if channel.stream.IsLingering() {
+			channel.stream.Hurry(now)
 			lingeringCount++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -352,8 +353,8 @@ func TestLatenessAddsLittleLoad(t *testing.T) {
 	*frames = nil
 	n.accept = func(now clock.Instant, incoming *Stream) { must(incoming.Write(now, []byte("reply"))) }
 	n.dial(DialOptions{EarlyData: []byte("request")})
-	if n.run(time.Second); len(*frames) != 4 {
-		t.Errorf("a late connect took %d frames, expected two opens, a reply and its acknowledgment", len(*frames))
+	if n.run(time.Second); len(*frames) != 3 {
+		t.Errorf("a late connect took %d frames, expected two opens and a reply", len(*frames))
 	}
 }
 
@@ -400,6 +401,40 @@ func TestIdleStreamLeavesReplacedRoute(t *testing.T) {
 		must(host.Write(n.now, []byte("push")))
 		if elapsed := n.runUntil(time.Minute, client.IsReadable); elapsed > 170*time.Millisecond {
 			t.Errorf("after the loss of route %d: elapsed=%s", next, elapsed)
+		}
+	}
+}
+
+func TestReplyNeedsNoAcknowledgmentOfItsOwn(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	frames := n.capture()
+	for range 10 {
+		must(client.Write(n.now, []byte("ping")))
+		n.runUntil(time.Second, host.IsReadable)
+		must(host.Write(n.now, []byte(n.readAll(host))))
+		n.run(time.Second)
+	}
+	if len(*frames) != 20 {
+		t.Errorf("10 exchanges took %d frames", len(*frames))
+	}
+	n.run(10 * time.Second)
+	*frames = slices.DeleteFunc(*frames, func(frame testFrame) bool { return frame.header.Kind == protocol.KindMessage })
+	if last := (*frames)[len(*frames)-1]; len(*frames) != 21 || last.flags != protocol.FlagBackground || !host.machine.IsDelivered() {
+		t.Errorf("frame_count=%d flags=%d, expected one more acknowledgment in the background", len(*frames), last.flags)
+	}
+}
+
+func TestIdleCloseCrossesDeadRoute(t *testing.T) {
+	for isHurried, limit := range map[bool]time.Duration{false: 3 * time.Second, true: 300 * time.Millisecond} {
+		n := newNetwork(t, 1, Config{})
+		client, host := n.connect(DialOptions{})
+		n.setRouteDown(protocol.RouteFirst, true)
+		if client.Close(n.now); isHurried {
+			client.Hurry(n.now)
+		}
+		if elapsed := n.runUntil(time.Minute, client.HasEnded); elapsed > limit || !host.HasEnded() || host.Err() != nil || client.Err() != nil {
+			t.Errorf("is_hurried=%t elapsed=%s errors = %v, %v", isHurried, elapsed, client.Err(), host.Err())
 		}
 	}
 }

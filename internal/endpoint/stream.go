@@ -308,6 +308,12 @@ func (s *Stream) Err() error {
 // IsLingering reports whether Close was called and the stream has not yet ended.
 func (s *Stream) IsLingering() bool { return s.machine.IsClosed() && s.failure == nil }
 
+// Hurry makes a lingering stream end as soon as it can.
+func (s *Stream) Hurry(now clock.Instant) {
+	s.machine.Hurry(now)
+	s.update(now)
+}
+
 // CloseError returns why a stream was reset after Close with data still unacknowledged, or nil.
 func (s *Stream) CloseError() error {
 	if !s.machine.IsClosed() || s.machine.IsDelivered() {

@@ -97,7 +97,7 @@ func (m *Machine) Finish(now clock.Instant) {
 	isStopSent := m.sender.highest > m.sender.written+1
 	isAckNeeded := m.receiver.ackAt != clock.Never && (!isStopSent || m.receiver.hasUnackedData)
 	if isAckNeeded && m.link == linkAttached {
-		m.transmit(now, m.route, protocol.FlagUrgent, Segment{})
+		m.transmit(now, m.route, m.receiver.selectAckClass(), Segment{})
 	}
 	m.Stop()
 }

@@ -29,7 +29,7 @@ type flightState struct {
 // chargeFlight brings the account up to date. Data to a peer that answers no ping delays no other stream.
 func (m *Machine) chargeFlight(now clock.Instant) {
 	size := m.sender.flightSize()
-	if m.link == linkDetached || m.isStopped || m.MeasureSilence(now) > maxChargedSilence {
+	if m.link == linkDetached || m.isStopped || m.recovery.isDeferred || m.MeasureSilence(now) > maxChargedSilence {
 		size = 0
 	}
 	m.account.flightSize += size - int(m.flight.chargedSize)

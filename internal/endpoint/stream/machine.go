@@ -179,6 +179,9 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 	} else if incoming.Has(FlagAckSoon) || (incoming.Has(FlagOpen) && isNewest) {
 		m.receiver.requestAck(now.Add(ackDelay))
 	}
+	if incoming.Has(FlagOpen) && isNewest {
+		m.receiver.isPeerWaiting = true
+	}
 	if flags&protocol.FlagMarked != 0 && len(incoming.Payload) > 0 && !incoming.Has(FlagDatagram) {
 		m.receiver.markCount++
 		m.receiver.requestAck(now)
@@ -195,6 +198,7 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 	}
 	m.updateRoute(now, route, incoming, isNewest)
 	if incoming.Has(FlagPing) {
+		m.repeatDeferred(now, route)
 		m.transmit(now, route, protocol.FlagUrgent, Segment{Flags: FlagPong})
 	}
 	return nil
@@ -259,6 +263,11 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 	outgoing.Round = m.sender.round
 	outgoing.Generation = m.generation
 	outgoing.RoundTrip = m.latency.Smoothed()
+	if m.recovery.isDeferred {
+		// This segment may satisfy the peer's timeout, which then no longer covers the deferred one.
+		outgoing.Flags |= FlagAckSoon
+		m.endDeferral()
+	}
 	if m.isHost && m.isAccepted {
 		outgoing.Flags |= FlagAccepted
 	}
@@ -283,22 +292,30 @@ func (m *Machine) canSend() bool { return m.sender.canSend() && !m.IsPeerClosed(
 
 func (m *Machine) sendPending(now clock.Instant) {
 	sender := &m.sender
-	if sender.flightSize() > 0 || sender.canSend() || now >= m.receiver.ackAt {
+	if (sender.flightSize() > 0 && !m.recovery.isDeferred) || sender.canSend() || now >= m.receiver.ackAt {
 		m.leaveFailedRoute(now)
 	}
 	for m.canSend() && now >= sender.congestion.sendAt && m.acquireTurn(now) {
 		var outgoing Segment
-		if sender.next == sender.highest {
+		isFirstTransmission := sender.next == sender.highest
+		if isFirstTransmission {
 			m.account.recordTransmission()
 		}
-		if sender.flightSize() == 0 && m.recovery.request == 0 {
+		wasIdle := sender.flightSize() == 0 && m.recovery.request == 0
+		if wasIdle {
 			m.recovery.recordProgress()
 		}
 		sender.takeSegment(now, &outgoing, sender.congestion.computeSegmentSize())
+		isDeferred := m.shouldDeferAck(&outgoing, wasIdle && isFirstTransmission)
+		if isDeferred {
+			outgoing.Flags |= FlagAckLater
+			sender.timedOffset = 0
+		}
 		m.transmit(now, m.route, 0, outgoing)
+		m.recovery.isDeferred = isDeferred
 	}
 	if now >= m.receiver.ackAt {
-		m.transmit(now, m.route, protocol.FlagUrgent, Segment{})
+		m.transmit(now, m.route, m.receiver.selectAckClass(), Segment{})
 	}
 }
 

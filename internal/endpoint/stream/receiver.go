@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 const (
@@ -41,7 +42,11 @@ type receiver struct {
 	hasGap bool
 	// hasUnackedData is true if data has arrived since the last acknowledgment.
 	hasUnackedData bool
-	isDiscarding   bool
+	// isPeerWaiting is true while the peer's usual timeout runs for something that has arrived and is not yet acknowledged.
+	isPeerWaiting bool
+	// isAckLate says that only segments with FlagAckLater await ackAt.
+	isAckLate    bool
+	isDiscarding bool
 }
 
 func (r *receiver) nextOffset() uint64 {
@@ -58,7 +63,25 @@ func (r *receiver) computeRoom(account *Account) int {
 	return max(0, min(int(r.window), account.computeBufferLimit())-r.buffer.size())
 }
 
-func (r *receiver) requestAck(at clock.Instant) { r.ackAt = min(r.ackAt, at) }
+func (r *receiver) requestAck(at clock.Instant) {
+	r.ackAt = min(r.ackAt, at)
+	r.isAckLate = false
+}
+
+func (r *receiver) requestLateAck(at clock.Instant) {
+	if r.ackAt == clock.Never {
+		r.ackAt = at
+		r.isAckLate = true
+	}
+}
+
+// selectAckClass returns the class of an acknowledgment that travels alone.
+func (r *receiver) selectAckClass() protocol.Flags {
+	if r.isAckLate {
+		return protocol.FlagBackground
+	}
+	return protocol.FlagUrgent
+}
 
 func (r *receiver) recordGap(now clock.Instant, round uint8) {
 	if !r.hasGap || r.gapRound != round {
@@ -78,8 +101,15 @@ func (r *receiver) receiveData(now clock.Instant, account *Account, incoming *Se
 		r.recordGap(now, incoming.Round)
 		return nil
 	}
-	r.requestAck(now.Add(ackDelay))
+	if incoming.Has(FlagAckLater) {
+		r.requestLateAck(now.Add(replyAckDelay))
+	} else {
+		r.requestAck(now.Add(ackDelay))
+	}
 	end := incoming.Offset + uint64(len(incoming.Payload))
+	if end > r.received && hasContent && !incoming.Has(FlagAckLater) {
+		r.isPeerWaiting = true
+	}
 	if len(incoming.Payload) > 0 && end > r.received {
 		if r.endFlags != 0 {
 			return fmt.Errorf("%w: data up to offset=%d follows the final offset=%d", ErrProtocol, end, r.received)
@@ -164,4 +194,6 @@ func (r *receiver) fillAck(account *Account, outgoing *Segment) {
 	r.limit = r.received + outgoing.Window
 	r.ackAt = clock.Never
 	r.hasUnackedData = false
+	r.isPeerWaiting = false
+	r.isAckLate = false
 }

@@ -60,6 +60,8 @@ type recovery struct {
 	pingCount uint8
 	// idleProbeCount counts probes of a closed window.
 	idleProbeCount uint8
+	// isDeferred says that all that is in flight is one segment with FlagAckLater. isHurried forbids that for a close.
+	isDeferred, isHurried bool
 }
 
 func (r *recovery) reset() { *r = recovery{overdueAt: clock.Never, moveAt: clock.Never} }
@@ -69,6 +71,7 @@ func (r *recovery) recordProgress() {
 	r.overdueAt = clock.Never
 	r.timeoutCount = 0
 	r.idleProbeCount = 0
+	r.isDeferred = false
 }
 
 func (r *recovery) cancelProbe() {
@@ -115,7 +118,7 @@ func (m *Machine) updateTimeout(now clock.Instant) {
 		backoff = min(timeout<<min(r.idleProbeCount+1, 8), maxIdleProbeInterval)
 	}
 	r.armedAt = now
-	r.overdueAt = now.Add(max(timeout, backoff))
+	r.overdueAt = now.Add(max(timeout, backoff) + m.computeDeferral())
 }
 
 // computeTimeout returns the time after which an answer is overdue, without backoff.
@@ -159,7 +162,7 @@ func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	if now < r.overdueAt {
 		return false
 	}
-	r.overdueAt = clock.Never
+	m.endDeferral()
 	if !m.isAwaitingAnswer() {
 		r.idleProbeCount = min(r.idleProbeCount+1, 8)
 		m.leaveFailedRoute(now)

@@ -60,6 +60,8 @@ const (
 	FlagCreate
 	// FlagPacketFlow, with FlagCreate, asks for a flow of datagrams.
 	FlagPacketFlow
+	// FlagAckLater says that the sender is in no hurry for the acknowledgment.
+	FlagAckLater
 )
 
 // Segment is the plaintext of one frame.

@@ -1,0 +1,69 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+)
+
+// A segment with FlagAckLater draws no prompt acknowledgment. There are two kinds.
+//
+// A short reply that holds the first acknowledgment of a request is covered by the
+// requester's timeout: if it is lost, the requester pings, and the reply is sent again.
+// Its own acknowledgment waits for the next request or for the close.
+//
+// The close of a stream that has nothing left to deliver is acknowledged in the background class.
+const (
+	// maxDeferredSize bounds a reply with FlagAckLater.
+	maxDeferredSize = 2 << 10
+	// replyAckDelay is how long the acknowledgment of such a reply waits for a segment to travel with.
+	replyAckDelay = 8 * time.Second
+	// backgroundAllowance is the time that a background frame may wait at the hops of a usual path.
+	backgroundAllowance = 6 * protocol.MaxBackgroundDelay
+)
+
+// shouldDeferAck reports whether the segment that was just taken may have FlagAckLater.
+func (m *Machine) shouldDeferAck(outgoing *Segment, wasIdle bool) bool {
+	if !wasIdle || m.sender.next != m.sender.endOffset() || outgoing.Has(FlagAckNow) {
+		return false
+	}
+	if m.IsClosed() {
+		return !m.isHost && m.IsDelivered() && !m.recovery.isHurried
+	}
+	return m.receiver.isPeerWaiting && !outgoing.Has(FlagFin) && outgoing.sourceSize <= maxDeferredSize
+}
+
+// computeDeferral returns how much later than usual the awaited acknowledgment may come.
+func (m *Machine) computeDeferral() time.Duration {
+	switch {
+	case !m.recovery.isDeferred:
+		return 0
+	case m.IsClosed():
+		return backgroundAllowance
+	}
+	return replyAckDelay + backgroundAllowance
+}
+
+// endDeferral restarts the wait with the usual timeout.
+func (m *Machine) endDeferral() {
+	m.recovery.isDeferred = false
+	m.recovery.overdueAt = clock.Never
+}
+
+// repeatDeferred answers a ping that shows that the peer lacks a deferred reply.
+func (m *Machine) repeatDeferred(now clock.Instant, route Route) {
+	if m.recovery.isDeferred {
+		repeated := Segment{}
+		m.sender.fillSegment(&repeated, m.sender.acked, m.sender.flightSize())
+		m.transmit(now, route, protocol.FlagRepair, repeated)
+	}
+}
+
+// Hurry asks at once for the acknowledgment of a close, because the caller waits for it.
+func (m *Machine) Hurry(now clock.Instant) {
+	m.recovery.isHurried = true
+	if m.recovery.isDeferred && m.IsClosed() {
+		m.sendLossProbe(now)
+	}
+}
