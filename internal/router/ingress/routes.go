@@ -78,6 +78,17 @@ func (e *routeEntry) isComplete() bool {
 	return e.key[1] == 0 || first.Destination() != second.Destination()
 }
 
+// sharesTransit reports whether one transit router's failure would end both routes.
+func (e *routeEntry) sharesTransit() bool {
+	first, second := e.routes[0].path, e.routes[1].path
+	for index := 1; index < first.Len()-1; index++ {
+		if second.Index(first.At(index)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Ingress) acquireRoutes(key routeKey) *routeEntry {
 	entry := t.routeEntries.Get(key)
 	if entry == nil {
@@ -103,6 +114,10 @@ func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, w
 		entry := t.routeEntries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
 		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil)) {
 			t.replaceRoutes(now, entry, received.Routes)
+			// A hint may name a healthy router, and so leave the controller no disjoint pair until it expires.
+			if wasRequested && t.avoidedRouters.Len() > 0 && entry.sharesTransit() {
+				t.routeRefreshes.Add(entry, now.Add(protocol.HeartbeatInterval))
+			}
 		}
 	}
 }
