@@ -155,15 +155,23 @@ func (n *Network) judgeRouter(router *routerState, now clock.Instant) {
 	}
 	if evidence.isSuspect && !router.reachability.Load().alive && !evidence.isLossAnnounced {
 		n.noteLoss(router)
-		// Its edge routers have lost these links too. If they failed with it, nobody else can say so.
-		for _, peerID := range sortRouterIDs(router.lastLinks) {
-			if peer := n.routers[peerID]; peer != nil && !peer.transit {
-				n.noteLinkLoss(router, peerID)
-			}
-		}
+	}
+	if evidence.isSuspect && !wasSuspect {
+		n.noteEdgeLinkLosses(router)
 	}
 	if evidence.linkLostAt == 0 && evidence.retainedUntil == 0 {
 		delete(n.watched, router)
+	}
+}
+
+// noteEdgeLinkLosses counts a suspect router's links against its edge routers. If they failed with it, nobody else can report that.
+func (n *Network) noteEdgeLinkLosses(suspect *routerState) {
+	for _, links := range [...]map[ids.Router]linkReport{suspect.links, suspect.lastLinks} {
+		for _, peerID := range sortRouterIDs(links) {
+			if peer := n.routers[peerID]; peer != nil && !peer.transit {
+				n.noteLinkLoss(suspect, peerID)
+			}
+		}
 	}
 }
 

@@ -241,3 +241,20 @@ func TestStartingControllerAnnouncesOnlyWhatIsNewToRouters(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsOfASilentRegionAreOfflineBeforeItsConnectionsClose(t *testing.T) {
+	const nearTransit, farTransit, ingress, egress = 1, 2, 3, 4
+	n := newTestNetwork(t, 2, "west", "east", "west", "east")
+	n.addLinks(nearTransit, 1000, farTransit, ingress)
+	n.addLinks(farTransit, 1000, egress)
+	n.bindHost(1, egress)
+	n.lastHeard[farTransit] = n.now
+	n.lastHeard[egress] = n.now
+	n.collectAfter(2 * OverdueSilence)
+	n.reportLink(nearTransit, &wirev1.LinkState{PeerId: farTransit})
+	n.collectAfter(0)
+	n.collectAfter(0)
+	if offer, _ := n.buildOffer(ingress, 0); len(offer.Ticket.Listeners) != 1 || !offer.Ticket.Listeners[0].IsRetained {
+		t.Errorf("ticket = %v, expected one listener with no live egress", offer.Ticket)
+	}
+}

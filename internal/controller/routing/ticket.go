@@ -148,7 +148,7 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	// A statement that is reused expires a little before the deadline.
 	ticket.ExpiryMs = min(ticket.ExpiryMs, statement.ExpiryMs)
 	listed := b.describeListener(member, egresses, statement, rank)
-	listed.IsRetained = !isPresent
+	listed.IsRetained = !slices.ContainsFunc(egresses, func(through egress) bool { return through.isLive })
 	ticket.Listeners = append(ticket.Listeners, listed)
 	return nil
 }
