@@ -11,8 +11,7 @@ const Never = Instant(math.MaxInt64)
 // Timer is an entry of a Queue. It must not be copied while it is scheduled.
 type Timer struct {
 	// Fire is called by Queue.Advance, after the timer has left the queue.
-	Fire     func(now Instant)
-	deadline Instant
+	Fire func(now Instant)
 	// position is the index in Queue.timers plus one, or 0 if the timer is not scheduled.
 	position int
 }
@@ -27,20 +26,21 @@ type Queue struct{ timers timerHeap }
 
 // Schedule sets the deadline of timer. Never cancels it.
 func (q *Queue) Schedule(timer *Timer, deadline Instant) {
-	timer.deadline = deadline
 	switch {
 	case deadline == Never:
 		q.Cancel(timer)
 	case timer.IsScheduled():
+		q.timers[timer.position-1].deadline = deadline
 		heap.Fix(&q.timers, timer.position-1)
 	default:
 		heap.Push(&q.timers, timer)
+		q.Schedule(timer, deadline)
 	}
 }
 
 // ScheduleBy is Schedule, unless timer already has an earlier deadline.
 func (q *Queue) ScheduleBy(timer *Timer, deadline Instant) {
-	if !timer.IsScheduled() || deadline < timer.deadline {
+	if !timer.IsScheduled() || deadline < q.timers[timer.position-1].deadline {
 		q.Schedule(timer, deadline)
 	}
 }
@@ -63,33 +63,40 @@ func (q *Queue) Deadline() Instant {
 // Advance fires every timer whose deadline is at most now, earliest first.
 func (q *Queue) Advance(now Instant) {
 	for q.Deadline() <= now {
-		timer := q.timers[0]
+		timer := q.timers[0].timer
 		heap.Pop(&q.timers)
 		timer.Fire(now)
 	}
 }
 
-type timerHeap []*Timer
+// heapEntry holds the deadline itself, so that a comparison follows no pointer.
+type heapEntry struct {
+	deadline Instant
+	timer    *Timer
+}
+
+type timerHeap []heapEntry
 
 func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(a, b int) bool { return h[a].deadline < h[b].deadline }
 
 func (h timerHeap) Swap(a, b int) {
 	h[a], h[b] = h[b], h[a]
-	h[a].position = a + 1
-	h[b].position = b + 1
+	h[a].timer.position = a + 1
+	h[b].timer.position = b + 1
 }
 
+// Push adds a *Timer whose deadline is Never.
 func (h *timerHeap) Push(value any) {
 	timer := value.(*Timer)
-	*h = append(*h, timer)
+	*h = append(*h, heapEntry{Never, timer})
 	timer.position = len(*h)
 }
 
 func (h *timerHeap) Pop() any {
 	last := len(*h) - 1
-	timer := (*h)[last]
-	(*h)[last] = nil
+	timer := (*h)[last].timer
+	(*h)[last] = heapEntry{}
 	*h = (*h)[:last]
 	timer.position = 0
 	return timer

@@ -55,7 +55,8 @@ const (
 	FlagMarked
 	// FlagDatagram lets a scheduler drop the frame once it is stale.
 	FlagDatagram
-	// FlagRepair says that the sender's other route left an acknowledgment overdue.
+	// FlagRepair marks a copy of what has been sent before, or on the other route. A scheduler
+	// drops it once it is stale. Outside an open, it says that the other route left an acknowledgment overdue.
 	FlagRepair
 )
 

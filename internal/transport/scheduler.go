@@ -17,7 +17,8 @@ const (
 	// so that a stall of the line marks nothing, or at once after more than any stall.
 	standingDuration = 100 * time.Millisecond
 	maxStallDuration = 400 * time.Millisecond
-	// staleFactor times the wait that marks a frame is the wait that drops a datagram.
+	// staleFactor times the wait that marks a frame is the wait that drops a datagram or a repair.
+	// So an overloaded hop spends nothing on copies of what it already holds.
 	staleFactor = 4
 	// maxRemainderSize is the most that a fragment grows to complete its frame.
 	maxRemainderSize = 64
@@ -219,7 +220,7 @@ func (s *scheduler) dequeue(output **buffer, budget sendBudget, now clock.Instan
 		}
 
 		wait := now.Sub(frame.queuedAt)
-		if !frame.isReliable && frame.flags&protocol.FlagDatagram != 0 && wait > staleFactor*budget.markDelay {
+		if !frame.isReliable && frame.flags&(protocol.FlagDatagram|protocol.FlagRepair) != 0 && wait > staleFactor*budget.markDelay {
 			s.removeHead(leaf)
 			continue
 		}

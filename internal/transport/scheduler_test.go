@@ -189,6 +189,7 @@ func TestStandingQueueMarksDataAndDropsDatagrams(t *testing.T) {
 		{protocol.FlagUrgent, 4096, time.Second, []completedFrame{{bulk, protocol.FlagUrgent}}},
 		{protocol.FlagDatagram, 100, staleFactor * minMarkDelay, []completedFrame{{bulk, protocol.FlagDatagram}}},
 		{protocol.FlagDatagram, 100, staleFactor*minMarkDelay + 1, nil},
+		{protocol.FlagRepair, 100, staleFactor*minMarkDelay + 1, nil},
 	} {
 		s := newTestScheduler()
 		s.add(bulk, testCase.flags, testCase.size, 1)

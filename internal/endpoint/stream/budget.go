@@ -21,13 +21,16 @@ const (
 	probeBurst          = 64
 	// maxEarnedProbes bounds the probes that past traffic can pay for.
 	maxEarnedProbes = 4096
+	// endpointRefillFactor is how much more time pays to a whole endpoint than to one account.
+	endpointRefillFactor = 16
 )
 
-// Budget is the memory of all streams of one endpoint.
+// Budget is the memory and the probes of all streams of one endpoint.
 type Budget struct {
 	// Limit is in bytes.
-	Limit int64
-	used  int64
+	Limit  int64
+	used   int64
+	probes probeAllowance
 }
 
 // Used returns the bytes that buffers occupy.
@@ -45,9 +48,7 @@ type Account struct {
 	// flightSize is the bytes that the streams have in flight. waiters is a FIFO of those that maxAccountFlight stops.
 	flightSize int
 	waiters    []*Machine
-	// probeCredit is in first transmissions, as of refilledAt.
-	probeCredit int64
-	refilledAt  clock.Instant
+	probes     probeAllowance
 }
 
 func (a *Account) charge(size int) {
@@ -64,22 +65,39 @@ func (a *Account) computeBufferLimit() int {
 }
 
 func (a *Account) recordTransmission() {
-	a.probeCredit = min(a.probeCredit+1, maxEarnedProbes*probeCost)
+	a.probes.earn()
+	a.Budget.probes.earn()
 }
 
-// takeProbe reports whether the account can pay for a probe, and charges it.
+// takeProbe reports whether both the account and the endpoint can pay for a probe, and charges them.
+// A host with one stream from each of thousands of identities is bounded only by the endpoint's credit.
 func (a *Account) takeProbe(now clock.Instant) bool {
-	refillCount := int64(now.Sub(a.refilledAt) / probeRefillInterval)
-	if a.refilledAt == 0 {
+	if !a.probes.canPay(now, 1) || !a.Budget.probes.canPay(now, endpointRefillFactor) {
+		return false
+	}
+	a.probes.credit -= probeCost
+	a.Budget.probes.credit -= probeCost
+	return true
+}
+
+// probeAllowance is earned by first transmissions, and slowly by time.
+type probeAllowance struct {
+	// credit is in first transmissions, as of refilledAt.
+	credit     int64
+	refilledAt clock.Instant
+}
+
+func (p *probeAllowance) earn() { p.credit = min(p.credit+1, maxEarnedProbes*probeCost) }
+
+// canPay adds what time has paid, multiplied by factor, and reports whether that suffices for a probe.
+func (p *probeAllowance) canPay(now clock.Instant, factor int64) bool {
+	refillCount := int64(now.Sub(p.refilledAt) / probeRefillInterval)
+	if p.refilledAt == 0 {
 		refillCount = probeBurst
 	}
 	if refillCount > 0 {
-		a.probeCredit = max(a.probeCredit, min(a.probeCredit+refillCount*probeCost, probeBurst*probeCost))
-		a.refilledAt = now
+		p.credit = max(p.credit, min(p.credit+factor*refillCount*probeCost, factor*probeBurst*probeCost))
+		p.refilledAt = now
 	}
-	if a.probeCredit < probeCost {
-		return false
-	}
-	a.probeCredit -= probeCost
-	return true
+	return p.credit >= probeCost
 }

@@ -109,12 +109,17 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	if flags&protocol.FlagRepair != 0 {
 		t.suspectRoute(now, entry, 1-preferred)
 	}
+	if channel.IsRepeat {
+		flags |= protocol.FlagRepair
+	}
 	index := entry.selectRoute(now, preferred)
 	selected, other := &entry.routes[index], &entry.routes[1-index]
 	isSent := t.sendOnRoute(now, source, kind, flags, selected, other, segment)
 	takesBoth := channel.IsOpen && channel.Route == protocol.RouteBoth && len(segment) <= protocol.MaxDuplicatedOpenSize
-	if !isSent || takesBoth {
+	if !isSent {
 		t.sendOnRoute(now, source, kind, flags, other, selected, segment)
+	} else if takesBoth {
+		t.sendOnRoute(now, source, kind, flags|protocol.FlagRepair, other, selected, segment)
 	}
 }
 
