@@ -62,8 +62,9 @@ func (c *Client) ReadAudit(ctx context.Context, request *apiv1.ReadAuditRequest,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	merge := &auditMerge{handlers: handlers, duplicates: newDuplicateFilter()}
-	opened := make(chan sourceUpdate, len(c.pool.endpoints))
-	for _, e := range c.pool.endpoints {
+	endpoints := c.pool.listEndpoints()
+	opened := make(chan sourceUpdate, len(endpoints))
+	for _, e := range endpoints {
 		source := &auditSource{endpoint: e, updates: make(chan auditUpdate, 1)}
 		merge.sources = append(merge.sources, source)
 		go source.receiveStreams(ctx, request, opened)

@@ -34,6 +34,8 @@ type Client struct {
 	identityFile string
 	state        *state
 	pool         *pool
+	// isPinned means that Options.Controller is set, so pool never changes.
+	isPinned bool
 	// addEndpoint connects to a controller that may be outside pool.
 	addEndpoint func(address string) *endpoint
 	disconnect  context.CancelFunc
@@ -79,11 +81,13 @@ func newClient(addresses []string, config *tls.Config, options Options) (*Client
 		options.Network = transport.TCP{}
 	}
 	lifetime, disconnect := context.WithCancel(context.Background())
-	c := &Client{state: &state{}, pool: &pool{}, disconnect: disconnect}
+	c := &Client{state: &state{}, pool: &pool{}, isPinned: options.Controller != "", disconnect: disconnect}
 	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options, address, config) }
+	var endpoints []*endpoint
 	for _, address := range addresses {
-		c.pool.endpoints = append(c.pool.endpoints, c.addEndpoint(address))
+		endpoints = append(endpoints, c.addEndpoint(address))
 	}
+	c.pool.endpoints.Store(&endpoints)
 	return c, nil
 }
 
@@ -101,7 +105,7 @@ func (c *Client) Credentials() *pki.Credentials { return c.credentials }
 // ScaleTimeout returns timeout plus the round trips that one request may need on the slowest measured path.
 func (c *Client) ScaleTimeout(timeout time.Duration) time.Duration {
 	var roundTrip time.Duration
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.listEndpoints() {
 		roundTrip = max(roundTrip, e.getRoundTrip())
 	}
 	return timeout + silenceRoundTrips*roundTrip

@@ -152,7 +152,7 @@ func openClient(t *testing.T, identityFile string) *Client {
 
 // connectAll completes every handshake, so that none misses a retry window.
 func connectAll(c *Client) {
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.listEndpoints() {
 		<-e.startProbe()
 	}
 }
@@ -168,7 +168,7 @@ func TestSilentAndDeadControllersReceiveNoWrite(t *testing.T) {
 	fakes, identityFile := startFakes(t, 3)
 	warm := openClient(t, identityFile)
 	connectAll(warm)
-	warm.pool.preferred.Store(warm.pool.endpoints[0])
+	warm.pool.preferred.Store(warm.pool.listEndpoints()[0])
 	must(warm.List(t.Context(), &apiv1.ListRequest{}))
 	fakes[0].silent.Store(true)
 	_ = fakes[1].server.Close()
@@ -303,7 +303,7 @@ func TestHighestIndexIsSharedThroughTheIdentityFile(t *testing.T) {
 	fakes[1].setResult(12, nil)
 	reader := openClient(t, identityFile)
 	connectAll(reader)
-	reader.pool.preferred.Store(reader.pool.endpoints[0])
+	reader.pool.preferred.Store(reader.pool.listEndpoints()[0])
 	must(reader.List(t.Context(), &apiv1.ListRequest{}))
 	if _, minIndexes := fakes[1].listRequests(); !slices.Equal(minIndexes, []uint64{9}) {
 		t.Errorf("min_index = %d, expected [9]", minIndexes)

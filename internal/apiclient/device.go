@@ -40,10 +40,18 @@ func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.
 // the controllers' addresses have changed.
 func (c *Client) RefreshControllers(ctx context.Context) error {
 	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{})
-	if err != nil || slices.Equal(slices.Sorted(slices.Values(directory.Controllers)), slices.Sorted(slices.Values(c.credentials.Controllers))) {
+	if err != nil || c.identityFile == "" {
 		return err
 	}
-	_, err = c.saveCredentials(applyDirectory(c.credentials, directory))
+	// A renewal or an enrollment may have replaced the file since Open.
+	stored, err := pki.LoadCredentials(c.identityFile)
+	if err != nil || stored.ClusterID != c.credentials.ClusterID {
+		return err
+	}
+	if slices.Equal(slices.Sorted(slices.Values(directory.Controllers)), slices.Sorted(slices.Values(stored.Controllers))) {
+		return nil
+	}
+	_, err = c.saveCredentials(applyDirectory(stored, directory))
 	return err
 }
 

@@ -57,10 +57,13 @@ func selectReadPolicy(linearizable bool) retryPolicy {
 
 // pool is the set of controllers that a client may use.
 type pool struct {
-	endpoints []*endpoint
+	// endpoints is replaced as a whole when the members change. A request uses one version throughout.
+	endpoints atomic.Pointer[[]*endpoint]
 	// preferred served the last request.
 	preferred atomic.Pointer[endpoint]
 }
+
+func (p *pool) listEndpoints() []*endpoint { return *p.endpoints.Load() }
 
 type probeResult struct {
 	endpoint *endpoint
@@ -68,8 +71,8 @@ type probeResult struct {
 }
 
 // probeExcept sends one result for each endpoint but skipped, fastest first.
-func (p *pool) probeExcept(skipped *endpoint, results chan<- probeResult) {
-	for _, e := range p.endpoints {
+func probeExcept(endpoints []*endpoint, skipped *endpoint, results chan<- probeResult) {
+	for _, e := range endpoints {
 		if e != skipped {
 			go func() { results <- probeResult{e, e.waitForAnswer()} }()
 		}
@@ -86,9 +89,10 @@ type attemptFunc[Response any] func(context.Context, *endpoint) (*Response, erro
 
 // failover is the state of one request across controllers.
 type failover[Response any] struct {
-	pool    *pool
-	policy  retryPolicy
-	attempt attemptFunc[Response]
+	pool      *pool
+	endpoints []*endpoint
+	policy    retryPolicy
+	attempt   attemptFunc[Response]
 
 	probes        chan probeResult
 	pendingProbes int
@@ -112,17 +116,18 @@ type failover[Response any] struct {
 func callWithFailover[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	endpoints := p.listEndpoints()
 	f := &failover[Response]{
-		pool: p, policy: policy, attempt: attempt, pendingProbes: len(p.endpoints),
-		probes:  make(chan probeResult, len(p.endpoints)),
-		results: make(chan attemptResult[Response], len(p.endpoints)),
+		pool: p, endpoints: endpoints, policy: policy, attempt: attempt, pendingProbes: len(endpoints),
+		probes:  make(chan probeResult, len(endpoints)),
+		results: make(chan attemptResult[Response], len(endpoints)),
 	}
-	if preferred := p.preferred.Load(); preferred != nil && preferred.canSkipProbe(policy) {
+	if preferred := p.preferred.Load(); slices.Contains(endpoints, preferred) && preferred.canSkipProbe(policy) {
 		f.first = preferred
 		f.pendingProbes--
 		f.startAttempt(ctx, preferred)
 	} else {
-		p.probeExcept(nil, f.probes)
+		probeExcept(endpoints, nil, f.probes)
 	}
 	return f.run(ctx)
 }
@@ -138,7 +143,7 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 		}
 		if allSilent && f.mayStartAttempt() {
 			if f.first != nil {
-				f.pool.probeExcept(f.first, f.probes)
+				probeExcept(f.endpoints, f.first, f.probes)
 				f.first = nil
 			}
 			candidates = f.probes
@@ -325,17 +330,18 @@ func describeUnreachable(causes []error) error {
 
 // gatherResponses sends a request to every responsive controller. It fails only if none serves it.
 func gatherResponses[Response any](ctx context.Context, p *pool, policy retryPolicy, attempt attemptFunc[Response]) ([]*Response, error) {
-	probes := make(chan probeResult, len(p.endpoints))
-	p.probeExcept(nil, probes)
+	endpoints := p.listEndpoints()
+	probes := make(chan probeResult, len(endpoints))
+	probeExcept(endpoints, nil, probes)
 	var (
 		attempts    sync.WaitGroup
-		responses   = make([]*Response, len(p.endpoints))
-		failures    = make([]error, len(p.endpoints))
+		responses   = make([]*Response, len(endpoints))
+		failures    = make([]error, len(endpoints))
 		probeErrors []error
 		windowEnd   <-chan time.Time
 	)
 collect:
-	for index := range p.endpoints {
+	for index := range endpoints {
 		select {
 		case probe := <-probes:
 			if probe.err != nil {
@@ -379,7 +385,8 @@ func rankFailure(err error) int {
 }
 
 func newSinglePool(e *endpoint) *pool {
-	single := &pool{endpoints: []*endpoint{e}}
+	single := &pool{}
+	single.endpoints.Store(&[]*endpoint{e})
 	single.preferred.Store(e)
 	return single
 }

@@ -31,7 +31,7 @@ func OpenLocal(dataDirectory string) (*Client, error) {
 		return nil, err
 	}
 	// The socket speaks HTTP/1.1 without TLS, so a probe needs a second connection.
-	e := c.pool.endpoints[0]
+	e := c.pool.listEndpoints()[0]
 	e.transport.Protocols = new(http.Protocols)
 	e.transport.Protocols.SetHTTP1(true)
 	e.transport.MaxConnsPerHost = 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,10 +33,15 @@ func (a *application) serveConsole(ctx context.Context, api *apiclient.Client, l
 		return err
 	}
 	defer listener.Close()
-	// A non-admin gets the refusal and its exit code here, and no link.
+	// An identity with no role gets the refusal and its exit code here, and no link.
 	if _, err := api.GetStatus(ctx); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer cancel()
+	following.Go(func() { api.FollowMembers(ctx, func() { a.refreshControllers(ctx, api) }) })
 	handler := console.NewHandler(api, func(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
 		return api.GetStatus(ctx)
 	})

@@ -6,13 +6,17 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -89,5 +93,36 @@ func TestConsoleFollowsLeaseTableWithoutQuorum(t *testing.T) {
 	hasLogin := slices.ContainsFunc(samples, func(sample *apiv1.HistorySample) bool { return sample.Login.SuccessesPerSecond > 0 })
 	if !hasLogin || samples[len(samples)-1].Quorum {
 		t.Errorf("samples = %v, expected a login, and no quorum in the last", samples)
+	}
+}
+
+func TestConsoleClientLearnsMembers(t *testing.T) {
+	c := startCluster(t, 3)
+	credentials, identityFile := must(pki.LoadCredentials(c.files.AdminIdentity)), filepath.Join(t.TempDir(), "admin.pem")
+	credentials.Controllers = credentials.Controllers[:1]
+	if err := credentials.Save(identityFile); err != nil {
+		t.Fatal(err)
+	}
+	api := must(apiclient.Open(identityFile, apiclient.Options{}))
+	defer api.Close()
+	// Another process changes the file while the client is open.
+	renewed := must(c.admin.RenewCertificate(t.Context()))
+	renewed.Controllers = credentials.Controllers
+	if err := renewed.Save(identityFile); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	api.FollowMembers(ctx, func() {
+		if err := api.RefreshControllers(ctx); err != nil {
+			t.Error(err)
+		}
+		cancel()
+	})
+	waitUntil(t, "the client reaches all controllers", func() bool {
+		return len(must(api.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})).Histories) == 3
+	})
+	if stored := must(pki.LoadCredentials(identityFile)); len(stored.Controllers) != 3 || !reflect.DeepEqual(stored.Chain, renewed.Chain) {
+		t.Errorf("controllers in the identity file = %v, expected 3, and the renewed certificate", stored.Controllers)
 	}
 }

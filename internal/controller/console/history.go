@@ -52,12 +52,16 @@ func (h *History) recordSample(status lease.Status, stats gateway.Stats) {
 		return
 	}
 	if !h.previousTime.IsZero() {
+		elapsed := status.ClusterTime.Sub(h.previousTime)
 		sampleOperation := func(name string) *apiv1.OperationSample {
-			return subtractStats(findOperation(stats, name), findOperation(h.previous, name), status.ClusterTime.Sub(h.previousTime))
+			return subtractStats(findOperation(stats, name), findOperation(h.previous, name), elapsed)
 		}
+		// The operation counts only misses of the ticket cache, but an ingress reports every open.
+		dial := sampleOperation("dial")
+		dial.SuccessesPerSecond = float32(float64(stats.OpenedCircuits-h.previous.OpenedCircuits) / elapsed.Seconds())
 		h.samples[h.sampleCount%maxSampleCount] = &apiv1.HistorySample{
 			TimeMs: status.ClusterTime.UnixMilli(), Quorum: status.Quorum, CircuitCount: uint64(stats.Circuits),
-			Login: sampleOperation("login"), Dial: sampleOperation("dial"),
+			Login: sampleOperation("login"), Dial: dial,
 		}
 		h.sampleCount++
 	}

@@ -15,10 +15,11 @@ func newStatus(second int) lease.Status {
 }
 
 // newDialStats counts successes in the first bucket and failures beyond the last bound.
+// Two of three circuits use a cached ticket, and need no dial.
 func newDialStats(successCount, failureCount uint64) gateway.Stats {
 	buckets := make([]uint64, len(gateway.LatencyBounds)+1)
 	buckets[0], buckets[len(buckets)-1] = successCount, failureCount
-	return gateway.Stats{Circuits: 7, Operations: []gateway.OperationStats{
+	return gateway.Stats{Circuits: 7, OpenedCircuits: 3 * successCount, Operations: []gateway.OperationStats{
 		{Name: "dial", Buckets: buckets, Outcomes: map[apierror.Code]uint64{0: successCount, apierror.Overloaded: failureCount}},
 	}}
 }
@@ -34,8 +35,8 @@ func TestSampleCoversOnlyItsInterval(t *testing.T) {
 		t.Fatalf("samples = %v, expected one", samples)
 	}
 	dial := samples[0].Dial
-	if samples[0].TimeMs != 14_000 || samples[0].CircuitCount != 7 || dial.SuccessesPerSecond != 20 || dial.FailuresPerSecond != 5 {
-		t.Errorf("sample = %v, expected 7 circuits, 20 successes/s and 5 failures/s at 14 s", samples[0])
+	if samples[0].TimeMs != 14_000 || samples[0].CircuitCount != 7 || dial.SuccessesPerSecond != 60 || dial.FailuresPerSecond != 5 {
+		t.Errorf("sample = %v, expected 7 circuits, 60 opens/s and 5 failures/s at 14 s", samples[0])
 	}
 	if math.Abs(float64(dial.P50Ms)-0.1*50/80) > 1e-6 || dial.P99Ms != 1000 || samples[0].Login.P99Ms != 0 {
 		t.Errorf("sample = %v, expected dial p50 0.0625 ms, dial p99 1000 ms and no login latency", samples[0])

@@ -6,6 +6,7 @@ package proxy
 import (
 	"crypto/rand"
 	"crypto/subtle"
+	_ "embed"
 	"net"
 	"net/http"
 	"net/netip"
@@ -21,6 +22,11 @@ const (
 	cookieName = "holdfast_console"
 	loginPath  = "/login"
 )
+
+// signedOutPage is constant and loads nothing, because its reader has no session.
+//
+//go:embed signed_out.html
+var signedOutPage []byte
 
 // Listen refuses an address that is not a loopback IP address, because the proxy speaks plain HTTP.
 func Listen(address string) (net.Listener, error) {
@@ -80,8 +86,15 @@ func (g *Guard) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case g.hasSession(request):
 		g.next.ServeHTTP(writer, request)
 	default:
-		http.Error(writer, "Open the latest link that `holdfast console` printed. Each link works once.", http.StatusUnauthorized)
+		writeSignedOutPage(writer)
 	}
+}
+
+func writeSignedOutPage(writer http.ResponseWriter) {
+	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+	writer.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
+	writer.WriteHeader(http.StatusUnauthorized)
+	_, _ = writer.Write(signedOutPage)
 }
 
 func (g *Guard) hasSession(request *http.Request) bool {

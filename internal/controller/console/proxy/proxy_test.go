@@ -59,6 +59,9 @@ func TestGuard(t *testing.T) {
 		if response.Code != testCase.expectedStatus {
 			t.Errorf("%s: status = %d, expected %d", testCase.name, response.Code, testCase.expectedStatus)
 		}
+		if response.Code == http.StatusUnauthorized && !strings.Contains(response.Body.String(), "<title>Signed out") {
+			t.Errorf("%s: body = %q, expected the page that explains how to sign in", testCase.name, response.Body)
+		}
 		if response.Code >= http.StatusBadRequest && strings.Contains(response.Body.String(), cookie.Path) {
 			t.Errorf("%s: the refusal contains the path prefix", testCase.name)
 		}

@@ -1,5 +1,5 @@
 // Rates, circuits and latency over time, from each controller's history.
-import { createElement, createSVG, formatCompact, selectSeriesClass, setChildren, sumBy } from "./dom.js";
+import { createElement, createSVG, formatCompact, formatTime, selectSeriesClass, setChildren, sumBy } from "./dom.js";
 
 const retentionMs = 30 * 60 * 1000;
 const plot = { left: 38, right: 312, top: 8, bottom: 112 };
@@ -33,8 +33,6 @@ function roundUpScale(value) {
   const magnitude = 10 ** Math.floor(Math.log10(value || 1));
   return magnitude * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
 }
-
-const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString([], { hourCycle: "h23" });
 
 // createChart draws areas in the given order, then lines. A line has a gap where its value is 0.
 function createChart(timeline, title, summary, areas, lines) {

@@ -1,8 +1,10 @@
 // Element construction and formatting. Strings only ever become text nodes.
+import { patchChildren } from "./patch.js";
 
+// populate skips children that are false, undefined or "", so that a condition can guard one.
 function populate(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat().filter((child) => child !== false));
+  element.append(...children.flat(Infinity).filter((child) => child || child === 0));
   return element;
 }
 
@@ -14,34 +16,72 @@ export function createSVG(tag, attributes, ...children) {
   return populate(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-export function setChildren(id, ...children) {
-  const element = document.getElementById(id);
-  element.replaceChildren();
-  populate(element, {}, children);
-}
+export const setAttributes = (element, attributes) => populate(element, attributes, []);
 
-// setText leaves equal text in place, which keeps a selection and does not repeat a screen reader's announcement.
-export function setText(id, text) {
-  const element = document.getElementById(id);
-  if (element.textContent !== text) element.textContent = text;
+// setKey makes a refresh match element by key, not by its index among its siblings.
+export const setKey = (key, element) => setAttributes(element, { "data-key": key });
+
+// setChildren updates the existing nodes, which keeps focus, selection and scroll offsets.
+export function setChildren(id, ...children) {
+  patchChildren(document.getElementById(id), createElement("div", "", children));
 }
 
 export function createBadge(severity, text) {
   return createElement("span", `badge ${severity}`, text);
 }
 
+// formatRoute returns the URL fragment of a page, such as #identity=scanner-1&service=wms.
+export const formatRoute = (parameters) => `#${new URLSearchParams(parameters)}`;
+
+export const createLink = (parameters, text) => setAttributes(createElement("a", "", text), { href: formatRoute(parameters) });
+
+const maxUnbrokenLength = 24;
+
+// createName lets only a long name wrap, so that it neither hides columns nor squeezes short names.
+export const createName = (name) => createElement("span", name.length > maxUnbrokenLength ? "long-name" : "short-name", name);
+
+// createObjectLink takes a kind of identity, service or router. It returns "" for an empty name.
+export const createObjectLink = (kind, name) => name && createLink({ [kind]: name }, createName(name));
+
+export const joinNodes = (nodes) => nodes.map((node, index) => [index > 0 && ", ", node]);
+
+export const createObjectLinks = (kind, names) => joinNodes(names.map((name) => createObjectLink(kind, name)));
+
+export const createNote = (...children) => createElement("p", "muted", children);
+
+// createProse capitalizes text, and shows its parts between backticks as code.
+export function createProse(text) {
+  const capitalized = text.charAt(0).toUpperCase() + text.slice(1);
+  return capitalized.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+}
+
+// createTable takes rows of the form { key, cells }. A narrow screen shows each cell beside its data-label.
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", "", cells.map((cell) => createElement(tag, "", cell)));
+  const createCell = (cell, index) => setAttributes(createElement("td", "", createElement("div", "", cell)), { "data-label": headings[index] });
   return createElement("table", "",
-    createElement("thead", "", createRow("th", headings)),
-    createElement("tbody", "", rows.map((cells) => createRow("td", cells))));
+    createElement("thead", "", createElement("tr", "", headings.map((heading) => createElement("th", "", heading)))),
+    createElement("tbody", "", rows.map(({ key, cells }) => setKey(key, createElement("tr", "", cells.map(createCell))))));
+}
+
+export function createPanel(title, note, ...children) {
+  return setKey(title, createElement("section", "panel", createElement("h2", "", title, createElement("small", "", note)), children));
+}
+
+export const formatListCount = (shownCount, totalCount) => (totalCount > shownCount ? `first ${shownCount} of ${formatCount(totalCount)}` : formatCount(totalCount));
+
+// formatTime returns "" for 0, and omits today's date.
+export function formatTime(timeMs) {
+  if (!Number(timeMs)) return "";
+  const time = new Date(Number(timeMs));
+  const date = time.toDateString() === new Date().toDateString() ? "" : `${time.toLocaleDateString([], { dateStyle: "medium" })} `;
+  return date + time.toLocaleTimeString([], { hourCycle: "h23" });
 }
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 export const formatCompact = (value) => compactFormat.format(value);
 export const formatCount = (value) => Number(value).toLocaleString("en");
-export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatQuantity = (count, noun, plural = `${noun}s`) => `${formatCount(count)} ${count === 1 ? noun : plural}`;
 export const sumBy = (items, readValue) => items.reduce((total, item) => total + readValue(item), 0);
 
 export function formatDuration(milliseconds) {

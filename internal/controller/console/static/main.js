@@ -1,59 +1,57 @@
-// Polling. Each route has its own loop, so that a slow one never delays the countdown.
+// Polling and navigation. Each route has its own loop, so that a slow one never delays the countdown.
+import { assessCluster, describeCluster, describeFailure, renderBanner } from "./banner.js";
 import { buildHistoryRequest, mergeHistories, renderCharts } from "./charts.js";
-import { renderNetwork, renderNetworkFailure } from "./network.js";
-import { fetchData } from "./request.js";
+import { setChildren } from "./dom.js";
+import { renderNetwork } from "./network.js";
+import { startPages } from "./page.js";
+import { pollRoute } from "./request.js";
 import { startSearch } from "./search.js";
-import { renderCountdown, renderMembers, renderStatusFailure } from "./status.js";
+import { renderCapabilities, renderMembers } from "./status.js";
 
 const windowSelect = document.getElementById("window");
-// requestedAt is when the request for status was sent, so the countdown errs early.
-let status, requestedAt, statusError;
+// results holds the last result of pollRoute for each route.
+const results = { status: {}, network: {}, history: {} };
+// pageName is the name of the object that is shown, or undefined on the overview.
+let pageName;
 
-// pollRoute marks the body with class ROUTE-stale while the route fails.
-async function pollRoute(route, intervalMs, { buildRequest, handleResponse, handleError }) {
-  for (;;) {
-    const startedAt = performance.now();
-    let isStale = false;
-    try {
-      handleResponse(await fetchData(route, buildRequest?.()), startedAt);
-    } catch (error) {
-      isStale = true;
-      if (error.code) handleError?.(error);
-      else reportError(error);
-    }
-    document.body.classList.toggle(`${route}-stale`, isStale);
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+// watchRoute marks the body with class ROUTE-stale while the route fails.
+function watchRoute(route, options, handleResponse) {
+  pollRoute(route, options, (result) => {
+    results[route] = result;
+    document.body.classList.toggle(`${route}-stale`, Boolean(result.error));
+    if (!result.error) handleResponse(result.response);
+    updateBanner();
+  });
+}
+
+function updateBanner() {
+  const { response: status, error, requestedAt } = results.status;
+  // The age counts from the request, so the countdown errs early.
+  const elapsedMs = status && performance.now() - requestedAt;
+  if (error) {
+    renderBanner(describeFailure(error, elapsedMs), pageName);
+    setChildren("capabilities");
+  } else if (status) {
+    const assessment = assessCluster(status, results.network.error ? undefined : results.network.response, elapsedMs);
+    renderBanner(describeCluster(assessment), pageName);
+    renderCapabilities(assessment);
   }
 }
 
-function updateCountdown() {
-  const elapsedMs = status && performance.now() - requestedAt;
-  if (statusError) renderStatusFailure(statusError, elapsedMs);
-  else if (status) renderCountdown(status, elapsedMs);
-}
-
 function updateCharts() {
-  if (status) renderCharts(status, Number(windowSelect.value));
+  if (results.status.response) renderCharts(results.status.response, Number(windowSelect.value));
 }
 
-pollRoute("status", 1000, {
-  handleResponse(response, startedAt) {
-    const isFirst = !status;
-    [status, requestedAt, statusError] = [response, startedAt, undefined];
-    renderMembers(status);
-    updateCountdown();
-    if (isFirst) updateCharts();
-  },
-  handleError(error) { statusError = error; },
+watchRoute("status", { intervalMs: 1000 }, renderMembers);
+watchRoute("network", { intervalMs: 2000 }, renderNetwork);
+watchRoute("history", { intervalMs: 2000, buildRequest: buildHistoryRequest }, (response) => {
+  mergeHistories(response);
+  updateCharts();
 });
-pollRoute("history", 2000, {
-  buildRequest: buildHistoryRequest,
-  handleResponse(response) {
-    mergeHistories(response);
-    updateCharts();
-  },
-});
-pollRoute("network", 3000, { handleResponse: renderNetwork, handleError: renderNetworkFailure });
-setInterval(updateCountdown, 250);
+setInterval(updateBanner, 250);
 windowSelect.addEventListener("change", updateCharts);
 startSearch();
+startPages((name) => {
+  pageName = name;
+  updateBanner();
+});

@@ -1,11 +1,7 @@
 // The router map, and the lists of faulty routers and services.
-import { createBadge, createElement, createSVG, createTable, formatCount, formatQuantity, setChildren, setText, sumBy } from "./dom.js";
+import { createElement, createName, createNote, createObjectLink, createObjectLinks, createPanel, createProse, createSVG, createTable, formatCount, formatListCount, formatQuantity, formatRoute, formatTime, setChildren, sumBy } from "./dom.js";
+import { createStateBadge, healthStyles, serviceStyles } from "./states.js";
 
-const healthStyles = {
-  ROUTER_HEALTH_ONLINE: { severity: "good", label: "Online" },
-  ROUTER_HEALTH_DEGRADED: { severity: "warning", label: "Degraded" },
-  ROUTER_HEALTH_OFFLINE: { severity: "critical", label: "Offline" },
-};
 const layout = { halfWidth: 660, fullWidth: 1360, minRegionWidth: 205, gap: 12, padding: 12, transitPitch: 17, lanePitch: 22, maxLinkCount: 6, barHeight: 10 };
 
 const countEdges = (region) => region.onlineEdgeCount + region.degradedEdgeCount + region.offlineEdgeCount;
@@ -26,10 +22,10 @@ function createEdgeBar(region, y, width) {
 
 function createRegion(region, { x, y, width, height, transitsPerRow }) {
   const createLabel = (className, top, text) => createSVG("text", { class: className, x: layout.padding, y: top }, text);
-  const transits = region.transitRouters.map((router, index) => createSVG("circle", {
+  const transits = region.transitRouters.map((router, index) => createSVG("a", { href: formatRoute({ router: router.name }) }, createSVG("circle", {
     class: `mark ${healthStyles[router.health].severity}${router.draining ? " draining" : ""}`, r: 6,
     cx: layout.padding + 6 + (index % transitsPerRow) * layout.transitPitch, cy: 56 + Math.floor(index / transitsPerRow) * layout.transitPitch,
-  }, createSVG("title", {}, `${router.name}: ${healthStyles[router.health].label}${router.draining ? ", draining" : ""}, ${describeLinks(router)} transit links up`)));
+  }, createSVG("title", {}, `${router.name}: ${healthStyles[router.health].label}${router.draining ? ", draining" : ""}, ${describeLinks(router)} transit links up`))));
   const offlineTransitCount = region.transitRouters.filter(({ health }) => health === "ROUTER_HEALTH_OFFLINE").length;
   const faults = [[region.offlineEdgeCount, "offline"], [region.degradedEdgeCount, "degraded"]]
     .filter(([count]) => count > 0).map(([count, label]) => `${formatCount(count)} ${label}`).join(", ");
@@ -75,41 +71,48 @@ function createMap(regions, links) {
     ];
   });
   const totalWidth = pitch * regions.length - layout.gap;
-  const map = createSVG("svg", { class: isFullWidth ? "full-width" : "", viewBox: `0 0 ${totalWidth} ${y + height}`, role: "img", "aria-label": "Routers by region" },
+  const map = createSVG("svg", { class: isFullWidth ? "full-width" : "", viewBox: `0 0 ${totalWidth} ${y + height}`, role: "group", "aria-label": "Routers by region" },
     arcs, regions.map((region, index) => createRegion(region, { x: index * pitch, y, width, height, transitsPerRow })));
   map.style.minWidth = `${totalWidth * 0.8}px`;
   return map;
 }
 
-function renderList(id, headings, rows, count, totalCount, emptyText) {
-  setText(`${id}-note`, `${formatCount(count)} of ${formatCount(totalCount)}${count > rows.length ? `, first ${rows.length} shown` : ""}`);
-  setChildren(id, rows.length > 0 ? createTable(headings, rows) : createElement("p", "muted", emptyText));
+function createFaultyRouters({ faultyRouters, faultyRouterCount }) {
+  return createPanel("Faulty routers", formatListCount(faultyRouters.length, faultyRouterCount), createElement("div", "scroll list",
+    createTable(["Router", "State", "Affects", "Role", "Transit links up", "Last seen"], faultyRouters.map((router) => ({
+      key: router.name,
+      cells: [
+        createObjectLink("router", router.name), createStateBadge(healthStyles[router.health]), formatQuantity(router.affectedDeviceCount, "device"),
+        [router.transit ? "transit" : "edge", router.region && [", ", createName(router.region)]], describeLinks(router), formatTime(router.lastSeenMs),
+      ],
+    })))));
 }
 
-function createFaultLink(id, count, noun, fault) {
-  return count > 0 && Object.assign(createElement("a", "badge warning", `${formatQuantity(count, noun)} ${fault}`), { href: `#${id}-panel` });
+function createOfflineServices({ offlineServices, offlineServiceCount }) {
+  return createPanel("Offline services", formatListCount(offlineServices.length, offlineServiceCount), createElement("div", "scroll list",
+    createTable(["Service", "State", "Hosts"], offlineServices.map(({ name, hosts }) => ({
+      key: name,
+      cells: [
+        createObjectLink("service", name), createStateBadge(serviceStyles.SERVICE_STATE_OFFLINE),
+        hosts.map(({ detail }) => createElement("p", "prose", createProse(detail))),
+      ],
+    })))));
+}
+
+function createUnusedList(kind, condition, names, totalCount) {
+  return totalCount > 0 && createElement("details", "",
+    createElement("summary", "", `${formatQuantity(totalCount, kind)} ${condition}`),
+    createElement("p", "", createObjectLinks(kind, names), totalCount > names.length && ` and ${formatCount(totalCount - names.length)} more`));
 }
 
 export function renderNetwork(network) {
-  const routerCount = sumBy(network.regions, (region) => countEdges(region) + region.transitRouters.length);
+  const { routerCount } = network.connectivity;
   const links = selectLinks(network.links);
   const omission = links.length < network.links.length ? ` · ${links.length} faulty of ${network.links.length} region pairs drawn` : "";
-  setText("map-note", `${formatQuantity(routerCount, "router")}, as ${network.controller} sees them${omission}`);
-  setChildren("faults",
-    createFaultLink("services", network.offlineServiceCount, "service", "with no live terminator"),
-    createFaultLink("routers", network.faultyRouterCount, "router", "offline or degraded"));
-  setChildren("map", routerCount > 0 ? createMap(network.regions, links) : createElement("p", "muted", "No router is configured."));
-  renderList("services", ["Service", "State", "Terminators"], network.offlineServices.map(({ name, terminatorCount }) => [
-    createElement("b", "", name),
-    terminatorCount > 0 ? createBadge("critical", "Offline") : createBadge("neutral", "Not hosted"),
-    terminatorCount > 0 ? `${terminatorCount} offline or disabled` : "none",
-  ]), network.offlineServiceCount, network.serviceCount, "None.");
-  renderList("routers", ["Router", "Role", "Region", "State", "Transit links up"], network.faultyRouters.map((router) => [
-    createElement("b", "", router.name), router.transit ? "transit" : "edge", router.region,
-    createBadge(healthStyles[router.health].severity, healthStyles[router.health].label), describeLinks(router),
-  ]), network.faultyRouterCount, routerCount, "None.");
-}
-
-export function renderNetworkFailure(error) {
-  for (const id of ["map-note", "services-note", "routers-note"]) setText(id, `not current: ${error.code}`);
+  setChildren("map-note", `${formatQuantity(routerCount, "router")}, as ${network.controller} sees them${omission}`);
+  setChildren("map", routerCount > 0 ? createMap(network.regions, links) : createNote("No router has enrolled."));
+  setChildren("faults", network.faultyRouterCount > 0 && createFaultyRouters(network), network.offlineServiceCount > 0 && createOfflineServices(network));
+  setChildren("unused", network.unhostedServiceCount + network.unenrolledRouterCount > 0 && createPanel("Not in use yet", "no outage",
+    createUnusedList("service", "never hosted", network.unhostedServices, network.unhostedServiceCount),
+    createUnusedList("router", "not enrolled", network.unenrolledRouters, network.unenrolledRouterCount)));
 }

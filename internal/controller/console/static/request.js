@@ -1,6 +1,8 @@
-const requestTimeoutMs = 6000;
+const requestTimeoutMs = 8000;
 
-// fetchData rejects with an Error whose code is an API error code, or DISCONNECTED.
+const createFailure = (code, message) => Object.assign(new Error(message), { code });
+
+// fetchData rejects with an Error whose code is an API error code, SIGNED_OUT or DISCONNECTED.
 export async function fetchData(route, request = {}) {
   let response;
   try {
@@ -8,8 +10,27 @@ export async function fetchData(route, request = {}) {
     response = await fetch(`data/${route}?${query}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
     if (response.ok) return await response.json();
   } catch (cause) {
-    throw Object.assign(new Error(cause.message), { code: "DISCONNECTED" });
+    if (cause.name === "TimeoutError") throw createFailure("UNAVAILABLE", `no response within ${requestTimeoutMs / 1000} s`);
+    throw createFailure("DISCONNECTED", "no connection to holdfast console");
   }
-  const failure = await response.json().catch(() => ({ code: "DISCONNECTED", message: `HTTP status ${response.status}` }));
-  throw Object.assign(new Error(failure.message), { code: failure.code });
+  // Only the proxy refuses with status 401 and a body that is not JSON.
+  const fallback = response.status === 401 ? { code: "SIGNED_OUT", message: "this tab is signed out" } : { code: "DISCONNECTED", message: `HTTP status ${response.status}` };
+  const { code, message } = await response.json().catch(() => fallback);
+  throw createFailure(code, message);
+}
+
+// pollRoute calls handleResult({ response, error, requestedAt }) until signal aborts.
+// After a failure, response and requestedAt are those of the last success, if any.
+export async function pollRoute(route, { intervalMs, buildRequest, signal }, handleResult) {
+  let result = {};
+  while (!signal?.aborted) {
+    const requestedAt = performance.now();
+    result = await fetchData(route, buildRequest?.()).then((response) => ({ response, requestedAt }), (error) => ({ ...result, error }));
+    try {
+      if (!signal?.aborted) handleResult(result);
+    } catch (error) {
+      reportError(error);
+    }
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  }
 }

@@ -1,54 +1,95 @@
-import { createBadge, createElement, formatCount, setChildren } from "./dom.js";
+import { createBadge, createElement, createLink, createNote, formatListCount, setAttributes, setChildren, setKey } from "./dom.js";
 import { fetchData } from "./request.js";
 
-const kindTitles = { KIND_IDENTITY: "Identities", KIND_SERVICE: "Services", KIND_ROUTER: "Routers" };
+const refreshIntervalMs = 3000;
+const kinds = {
+  KIND_IDENTITY: { parameter: "identity", title: "Identities" },
+  KIND_SERVICE: { parameter: "service", title: "Services" },
+  KIND_ROUTER: { parameter: "router", title: "Routers" },
+};
 const flagSeverities = { blocked: "critical", offline: "critical", draining: "warning" };
 
 function createGroup({ kind, matchCount, matches }) {
-  const note = matchCount > matches.length ? `first ${matches.length} of ${formatCount(matchCount)}` : formatCount(matchCount);
-  return createElement("section", "",
-    createElement("h2", "", kindTitles[kind], createElement("small", "", note)),
-    matches.map(({ name, attributes, flags }) => createElement("div", "match",
-      createElement("b", "", name), createElement("span", "muted", attributes.join(" ")),
-      flags.map((flag) => createBadge(flagSeverities[flag] ?? "neutral", flag)))));
+  const { parameter, title } = kinds[kind];
+  const createMatch = ({ name, attributes, flags }) => setAttributes(createLink({ [parameter]: name }, [
+    createElement("b", "", name), createElement("span", "muted", attributes.join(" ")),
+    flags.map((flag) => createBadge(flagSeverities[flag] ?? "neutral", flag)),
+  ]), { class: "match", "data-key": name });
+  return setKey(kind, createElement("section", "",
+    createElement("h2", "", title, createElement("small", "", formatListCount(matches.length, matchCount))), matches.map(createMatch)));
 }
 
 async function createResults(query) {
   try {
     const groups = (await fetchData("search", { query })).groups.filter(({ matchCount }) => matchCount > 0);
-    // The smallest group is the most specific.
-    groups.sort((a, b) => a.matchCount - b.matchCount);
-    return groups.length > 0 ? groups.map(createGroup) : createElement("p", "muted", `Nothing matches “${query}”.`);
+    // An exact name comes first. Otherwise the smallest group is the most specific.
+    const rankGroup = ({ matches, matchCount }) => (matches[0].name === query ? 0 : matchCount);
+    groups.sort((a, b) => rankGroup(a) - rankGroup(b));
+    return groups.length > 0 ? groups.map(createGroup) : createNote(`Nothing matches “${query}”.`);
   } catch (error) {
-    return createElement("p", "failure", `${error.code}: ${error.message}`);
+    return createElement("p", "failure", error.code === "INVALID_ARGUMENT" ? error.message : `Search is not available now (${error.code}).`);
   }
 }
 
 export function startSearch() {
+  const search = document.getElementById("search");
   const input = document.getElementById("query");
   const results = document.getElementById("results");
-  let isSearching = false;
-  // One request is in flight at most, so that typing occupies one core of one controller.
-  async function updateResults() {
-    if (isSearching) return;
-    isSearching = true;
+  const listMatches = () => [...results.querySelectorAll("a")];
+  // isOpen is whether the user expects results. It can end while a request is in flight.
+  let isOpen = false;
+  // pendingUpdate is set while a request is in flight. There is at most one, so typing occupies one core of one controller.
+  let pendingUpdate;
+
+  async function fetchResults() {
     for (let query; query !== input.value.trim();) {
       query = input.value.trim();
-      setChildren("results", query ? await createResults(query) : []);
-      results.hidden = !query;
+      setChildren("results", query && await createResults(query));
+      results.hidden = !query || !isOpen;
     }
-    isSearching = false;
   }
-  input.addEventListener("input", updateResults);
-  input.addEventListener("focus", updateResults);
+  function openResults() {
+    isOpen = true;
+    pendingUpdate ??= fetchResults().finally(() => { pendingUpdate = undefined; });
+    return pendingUpdate;
+  }
+  function closeResults() {
+    isOpen = false;
+    results.hidden = true;
+  }
+  const keyHandlers = {
+    ArrowDown: () => (isOpen ? listMatches()[listMatches().indexOf(document.activeElement) + 1]?.focus() : openResults()),
+    ArrowUp: () => (listMatches()[listMatches().indexOf(document.activeElement) - 1] ?? input).focus(),
+    Escape() {
+      input.focus();
+      closeResults();
+    },
+    async Enter() {
+      if (document.activeElement !== input) return document.activeElement.click();
+      await openResults();
+      listMatches()[0]?.click();
+    },
+  };
+
+  input.addEventListener("input", openResults);
+  input.addEventListener("focus", openResults);
+  input.addEventListener("click", openResults);
+  search.addEventListener("keydown", (event) => {
+    if (!Object.hasOwn(keyHandlers, event.key) || event.isComposing || event.ctrlKey || event.metaKey) return;
+    event.preventDefault();
+    keyHandlers[event.key]();
+  });
   document.addEventListener("click", ({ target }) => {
-    if (!target.closest("#search")) results.hidden = true;
+    if (!search.contains(target) || target.closest("a")) closeResults();
+  });
+  document.addEventListener("focusin", ({ target }) => {
+    if (!search.contains(target)) closeResults();
   });
   document.addEventListener("keydown", (event) => {
-    if (event.key === "Escape") results.hidden = true;
-    if (event.key === "/" && event.target !== input) {
-      event.preventDefault();
-      input.focus();
-    }
+    if (event.key !== "/" || event.target instanceof HTMLInputElement) return;
+    event.preventDefault();
+    input.focus();
+    input.select();
   });
+  setInterval(() => isOpen && !document.hidden && openResults(), refreshIntervalMs);
 }

@@ -1,0 +1,128 @@
+// The banner and the tab's title: whether devices can connect, and the next step if they cannot.
+import { createElement, createProse, formatDuration, formatQuantity, setChildren, setKey } from "./dom.js";
+
+const createFinding = (key, ...sentences) => setKey(key, createElement("p", "", createProse(sentences.filter(Boolean).join(" "))));
+const createDetails = (summary, ...children) => setKey(summary, createElement("details", "", createElement("summary", "", summary), children));
+const runbookReference = "The runbook is `docs/runbook-lost-region.md`.";
+
+// assessCluster combines status, whose age is elapsedMs, with network, which is undefined unless it is current.
+export function assessCluster(status, network, elapsedMs) {
+  // An operation works while any controller serves it, so the longest lease counts.
+  const findRemainingMs = (field) => Math.max(0, ...status.members.map((member) => Number(member.lease?.[field] ?? 0))) - (status.quorum ? 0 : elapsedMs);
+  const voters = status.members.filter((member) => member.voter);
+  const reachableCount = voters.filter((member) => member.reachable).length;
+  const majorityCount = Math.floor(voters.length / 2) + 1;
+  const isMinority = !status.quorum && reachableCount < majorityCount;
+  const hasNoRouters = network?.connectivity.state === "CONNECTIVITY_STATE_NO_ROUTERS";
+  const outage = hasNoRouters ? network.connectivity.summary : status.outage && `${status.outage}.`;
+  return {
+    status, network, outage, isMinority, majorityCount,
+    // isCutOff means that the outage may be only in the view of these controllers, behind a partition.
+    isCutOff: isMinority && Boolean(status.outage),
+    reachability: `${reachableCount} of ${formatQuantity(voters.length, "voter")} ${reachableCount === 1 ? "is" : "are"} reachable`,
+    loginsMs: findRemainingMs("loginsStopInMs"),
+    dialsMs: findRemainingMs("dialsStopInMs"),
+  };
+}
+
+const listSurvivors = (status) => status.members.filter((member) => member.reachable).map((member) => member.name);
+
+function createRecoveryAdvice(status) {
+  const command = `holdfast cluster recover --data-dir DIR --survivors ${listSurvivors(status).join(",")}`;
+  return createDetails("If they cannot be back in time: forced recovery", createElement("ol", "", [
+    "Make sure that every other controller is off and stays off. Unreachable is not off: a majority behind a partition still accepts writes.",
+    "Recovery loses every write that no survivor holds, and cannot be undone. Save the state first with `holdfast backup --out FILE`.",
+    `On a survivor's host, run \`${command} --dry-run\`, and then the same with \`--confirm\` in place of \`--dry-run\`. ${runbookReference}`,
+  ].map((step) => createElement("li", "", createProse(step)))));
+}
+
+function listControllerFindings({ status, isMinority, isCutOff, reachability, majorityCount }) {
+  if (status.quorum) {
+    const tolerance = status.failureTolerance;
+    return createFinding("quorum", `${reachability}.`, tolerance > 0 ? `Quorum survives ${formatQuantity(tolerance, "more failure")}.` : "One more failure loses quorum.");
+  }
+  if (!isMinority) {
+    return createFinding("quorum", `${reachability}, which is a majority, but they have no quorum yet. An election takes a few seconds.`,
+      "If this persists, check the network between the controllers, and their warnings.");
+  }
+  return [
+    isCutOff && createElement("p", "caveat", `This console reaches only ${listSurvivors(status).join(", ")}. `,
+      "If the other controllers run behind a partition, routers and devices that appear offline here may be working there."),
+    createFinding("quorum", `${reachability}, and quorum needs ${majorityCount}.`,
+      "An admin should start the other controllers, or restore the network to them. The cluster then recovers by itself and loses nothing."),
+    createRecoveryAdvice(status),
+  ];
+}
+
+function listNetworkFindings({ network, outage }) {
+  const { state, summary, nextStep } = network?.connectivity ?? {};
+  const isPartial = state === "CONNECTIVITY_STATE_PARTIAL";
+  if (outage) return createFinding("routers", outage, !isPartial && nextStep);
+  return isPartial && createFinding("routers", summary, nextStep);
+}
+
+function describeHeadline({ status, network, outage, isMinority, isCutOff, loginsMs, dialsMs }) {
+  const createCritical = (headline) => ({ severity: "critical", headline });
+  if (isCutOff) return createCritical("Devices cannot connect through the controllers in reach, which have no quorum");
+  if (outage) return createCritical(network?.connectivity.onlineRouterCount > 0 ? "Devices cannot connect to other sites" : "Devices cannot connect");
+  if (dialsMs <= 0) return createCritical("Devices cannot connect: logins and new circuits have stopped. Open circuits continue.");
+  if (loginsMs <= 0) return createCritical("Logins have stopped. Only devices with a session can connect.");
+  const quorumPrefix = status.quorum ? "" : isMinority ? "Quorum is lost. " : "Waiting for quorum. ";
+  if (!network) return { severity: status.quorum ? "neutral" : "warning", headline: `${quorumPrefix}The state of routers and services is not known yet.` };
+
+  const { affectedDeviceCount } = network.connectivity;
+  const hasFaultyController = status.quorum && status.members.some((member) => !member.reachable || !member.ready);
+  const [fault] = [
+    network.offlineServiceCount > 0 && `${formatQuantity(network.offlineServiceCount, "service is", "services are")} offline`,
+    affectedDeviceCount === 0 && network.faultyRouterCount > 0 && `${formatQuantity(network.faultyRouterCount, "router is", "routers are")} faulty`,
+    hasFaultyController && "a controller is down or not ready",
+  ].filter(Boolean);
+  const devices = affectedDeviceCount > 0 ? `${formatQuantity(affectedDeviceCount, "device")} cannot connect` : `Devices can ${status.quorum ? "" : "still "}connect`;
+  const conjunction = affectedDeviceCount > 0 ? "and" : "but";
+  const isHealthy = status.quorum && affectedDeviceCount === 0 && !fault;
+  return { severity: isHealthy ? "good" : "warning", headline: `${quorumPrefix}${devices}${fault ? `, ${conjunction} ${fault}` : ""}${quorumPrefix && "."}` };
+}
+
+function describeCountdown({ status, loginsMs, dialsMs }) {
+  if (status.quorum || dialsMs <= 0) return undefined;
+  return loginsMs > 0 ? { label: "Logins stop in", valueMs: loginsMs } : { label: "New circuits stop within", valueMs: dialsMs };
+}
+
+// describeCluster takes the result of assessCluster.
+export function describeCluster(assessment) {
+  const countdown = describeCountdown(assessment);
+  const { severity, headline } = describeHeadline(assessment);
+  const title = countdown ? `${formatDuration(countdown.valueMs)} · ${headline}` : headline;
+  return { severity, headline, title, countdown, findings: [listNetworkFindings(assessment), listControllerFindings(assessment)] };
+}
+
+const failureDescriptions = {
+  DISCONNECTED: ["No connection to holdfast console", "The command has ended, or its forwarded port has closed. Run `holdfast console` again, and open the link that it prints. This says nothing about the network."],
+  SIGNED_OUT: ["This tab is signed out", "`holdfast console` was restarted. Open the latest link that it printed. This says nothing about the network."],
+  UNAUTHENTICATED: ["This identity is no longer accepted", "Staff can run `holdfast login --oidc`. Otherwise ask an admin whether the identity is blocked or must enroll again."],
+  PERMISSION_DENIED: ["This identity may no longer read the console", "Ask an admin for the role viewer or helpdesk."],
+};
+const noControllerDescription = [
+  "No controller answers: devices may be unable to connect",
+  "Check this machine's network first. If the controllers are down, open circuits continue and logins fail: an admin should start any one of them, and then a majority. " +
+  `If none can be started, restore a backup. ${runbookReference} This page keeps trying.`,
+];
+
+// describeFailure takes the error of the status request, and the age of the last status, if any.
+export function describeFailure(error, elapsedMs) {
+  const [headline, advice] = failureDescriptions[error.code] ?? noControllerDescription;
+  return {
+    severity: "critical", headline, title: headline,
+    countdown: elapsedMs !== undefined && { label: "Age of the data below", valueMs: elapsedMs },
+    findings: [createFinding("failure", advice), createDetails("Technical details", createElement("p", "", `${error.code}: ${error.message}`))],
+  };
+}
+
+// renderBanner puts pageName, if any, first in the title, so that tabs and history entries differ.
+export function renderBanner({ severity, headline, title, findings, countdown }, pageName) {
+  document.getElementById("banner").className = severity;
+  setChildren("headline", headline);
+  setChildren("findings", findings);
+  setChildren("countdown", countdown && [createElement("span", "", countdown.label), createElement("strong", "", formatDuration(countdown.valueMs))]);
+  document.title = [pageName, title, "Holdfast"].filter(Boolean).join(" · ");
+}

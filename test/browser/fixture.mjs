@@ -1,0 +1,96 @@
+// A warehouse network with one device for each cause, and a browser that is signed in as a helpdesk.
+import assert from "node:assert/strict";
+import { mkdirSync } from "node:fs";
+import { createRequire } from "node:module";
+import { join } from "node:path";
+import { allocateAddress, Cluster, exchangeEcho, waitUntil } from "./cluster.mjs";
+
+// require, unlike import, searches NODE_PATH.
+const { chromium } = createRequire(import.meta.url)("playwright-core");
+const outputDirectory = process.env.OUTPUT_DIRECTORY ?? "out/browser";
+export const desktopViewport = { width: 1440, height: 900 };
+export const phoneViewport = { width: 390, height: 844 };
+export const longName = `labels-${"x".repeat(110)}`;
+
+const deviceRouters = { "scanner-ok": "edge-1", "scanner-off": "edge-1", "scanner-stolen": "edge-1", "scanner-west": "edge-3", visitor: "edge-1" };
+const identityNames = [...Object.keys(deviceRouters), "desk", "wms-host", "label-host"];
+const manifest = [
+  ...identityNames.map((name) => ({ kind: "Identity", name, attributes: [name.split("-")[0], "site-12"], role: name === "desk" ? "helpdesk" : undefined })),
+  ...["wms", longName, "planned"].map((name) => ({ kind: "Service", name, attributes: ["warehouse"] })),
+  { kind: "Router", name: "edge-planned", region: "south" },
+  { kind: "Policy", name: "scanners-dial-warehouse", action: "dial", identities: { any_of: ["scanner"] }, services: { any_of: ["warehouse"] } },
+  { kind: "Policy", name: "hosts-bind-warehouse", action: "bind", identities: { names: ["wms-host", "label-host"] }, services: { any_of: ["warehouse"] } },
+].map((document) => JSON.stringify(document)).join("\n---\n");
+
+export class Fixture {
+  cluster = new Cluster();
+  proxyAddresses = {};
+  // pageErrors holds uncaught exceptions and violations of the Content-Security-Policy.
+  pageErrors = [];
+
+  async start() {
+    const { cluster } = this;
+    await cluster.start();
+    await waitUntil("the manifest is applied", () => cluster.runAs("admin", "apply", "-f", cluster.writeFile("network.yaml", manifest)));
+    for (const name of identityNames) await cluster.enroll(name);
+    cluster.startHost("wms-host", "wms", "edge-2");
+    cluster.startHost("label-host", longName, "edge-2");
+    for (const [name, router] of Object.entries(deviceRouters)) {
+      this.proxyAddresses[name] = await cluster.startProxy(name, "wms", router);
+      if (name !== "visitor") await this.waitForEcho(name);
+    }
+    this.traffic = setInterval(() => exchangeEcho(this.proxyAddresses["scanner-ok"]), 50);
+    mkdirSync(outputDirectory, { recursive: true });
+    this.browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+    this.page = await this.browser.newPage({ viewport: desktopViewport });
+    this.page.on("pageerror", (error) => this.pageErrors.push(error.stack));
+    this.page.on("console", (message) => /Content Security Policy|Trusted/.test(message.text()) && this.pageErrors.push(message.text()));
+    this.consoleAddress = await allocateAddress();
+    await this.page.goto(await cluster.startConsole("desk", this.consoleAddress));
+  }
+
+  waitForEcho = (name) => waitUntil(`${name} connects`, async () => assert.ok(await exchangeEcho(this.proxyAddresses[name])));
+
+  readText = (selector) => this.page.locator(selector).first().innerText({ timeout: 1000 });
+
+  waitForText = (selector, pattern) => waitUntil(`${selector} matches ${pattern}`, async () => assert.match(await this.readText(selector), pattern));
+
+  // openBySearch opens the first match of query, with the keyboard only.
+  async openBySearch(query) {
+    await this.page.keyboard.press("/");
+    await this.page.keyboard.type(query);
+    await this.page.keyboard.press("Enter");
+    await this.waitForText("#page h1", new RegExp(query));
+  }
+
+  // followLink presses Tab until a link or a summary whose text matches pattern has focus, and then Enter.
+  async followLink(pattern) {
+    for (let pressCount = 0; pressCount < 200; pressCount++) {
+      await this.page.keyboard.press("Tab");
+      const text = await this.page.evaluate(() => (document.activeElement.matches("a, summary") ? document.activeElement.textContent : ""));
+      if (pattern.test(text)) return this.page.keyboard.press("Enter");
+    }
+    throw new Error(`Tab reaches no link that matches ${pattern}`);
+  }
+
+  // captureScreenshots also checks that the page does not scroll sideways.
+  async captureScreenshots(name) {
+    for (const [suffix, viewport] of [["phone", phoneViewport], ["desktop", desktopViewport]]) {
+      await this.page.setViewportSize(viewport);
+      await this.page.screenshot({ path: join(outputDirectory, `${name}-${suffix}.png`), fullPage: true });
+      assert.equal(await this.page.evaluate(() => document.documentElement.scrollWidth), viewport.width, `width of ${name}-${suffix}`);
+    }
+  }
+
+  async provokeCauses() {
+    await this.cluster.killProcesses(["scanner-off", "label-host", "edge-3"]);
+    await this.cluster.runAs("desk", "block", "scanner-stolen");
+    assert.equal(await exchangeEcho(this.proxyAddresses.visitor), false);
+  }
+
+  async stop() {
+    clearInterval(this.traffic);
+    await this.browser?.close();
+    await this.cluster.stop();
+  }
+}
