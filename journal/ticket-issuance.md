@@ -49,6 +49,28 @@ it reaches none of them. The cause was that a controller forgot a transit router
 edge routers behind it. It now keeps them while a connected neighbor vouches for that transit router. Kept links between two transit routers
 are not believed: two dead routers would vouch for each other.
 
+## A controller's return
+
+On an 8-core VM that was 70% busy, `region-fire` at scale 0.04 collapsed when four controllers and two transit routers started at once: the median
+connect went from 42 ms to 2.5 s, and writes per connect from 57 to 138. A starting controller announced a digest for each service as its
+routers reported, and routers preferred it for being near. It now has a warm-up in which it announces none of that, and is asked last.
+
+That was not shown to be the cause. With spare processors the return was invisible before the change too: p99.9 was 88 ms with and without it.
+What the change measurably removed is work, 61.0 to 59.8 writes per connect in the 13 s after the return, against 58 before the fire. The collapse needs a
+saturated machine, and the return is only its trigger.
+
+An idle controller took 0.2 cores, a quarter of it in the Go scheduler: 50 status slots, a collector and a poll probe woke it about 250 times a second. Slots
+now hold 64 routers, the collector waits for a report, and the probe slows down. Five controllers fell from 1.08 to 0.92 cores, in one run each.
+
+A restarted egress with one uplink carried nothing for 10 s. The ingress asked for routes as soon as the link was back, but still sent its hint
+to avoid that link, got two routes to the other egress, and was never told again. A notice of new links now clears the hints.
+
+## Ten times the population
+
+The first run of 120 s at scale 10 got 4.9 of its 8 cores on a shared machine, and fell behind. Its profile still showed two faults. The cache of
+views was a quarter of the size that 10,000 sets of policies need, and kept discarding itself (9%). The search for provisional terminators listed
+all 100,000 every second under the routing mutex (4%). The cache is now large enough, and the search runs only after a change.
+
 ## A denial by a follower
 
 A dial right after its grant was denied up to 5% of the time. The ingress now asks the leader before it passes on a denial, and a controller

@@ -241,6 +241,12 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 		})
 	}
 	if changes.HasNewLinks {
+		// A hint may name the link that has returned, and no later notice would undo its effect.
+		for _, hint := range t.avoidedHops.CloneValues() {
+			if ids.Router(hint.From) != t.Self {
+				t.avoidedHops.Delete(protocol.Hop{From: ids.Router(hint.From), To: ids.Router(hint.To)})
+			}
+		}
 		for _, entry := range t.routeEntries.Values() {
 			if !entry.isComplete() || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {
 				t.routeRefreshes.Add(entry, now)
