@@ -84,6 +84,8 @@ func (m *delayMeter) measure(sample *delaySample) queueDelays {
 	return queueDelays{forward: forward, reverse: total - forward}
 }
 
+func (m *delayMeter) isLossy(now clock.Instant) bool { return m.lossyUntil != 0 && now < m.lossyUntil }
+
 // excludeRecovery returns delays without the wait for TCP's retransmissions, which is no queue.
 func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, kernel kernelState, limit int) queueDelays {
 	now := sample.answeredAt
@@ -104,7 +106,7 @@ func (m *delayMeter) excludeRecovery(delays queueDelays, sample *delaySample, ke
 	}
 	unsentDelay := time.Duration(float64(roundTrip) * float64(kernel.unsentSize) / float64(limit))
 	forward := kernel.queueDelay + unsentDelay
-	if now < m.lossyUntil {
+	if m.isLossy(now) {
 		forward = unsentDelay / lossyTargetFactor
 	}
 	delays.lowerTo(queueDelays{forward: forward})

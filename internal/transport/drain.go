@@ -12,6 +12,8 @@ const (
 	drainPeriodRoundTrips = 8
 	// A hop with a steady limit and no foreign queue drains only once in routineDrainPeriods.
 	routineDrainPeriods = 8
+	// One with a known foreign queue drains once in foreignDrainPeriods, to learn of its end.
+	foreignDrainPeriods = 2
 	minDrainDuration    = 30 * time.Millisecond
 )
 
@@ -28,6 +30,8 @@ type limitDrain struct {
 	// size replaces the limit from startedAt to endsAt.
 	size              int
 	startedAt, endsAt clock.Instant
+	// roundTrip is the mean one at startedAt.
+	roundTrip time.Duration
 	// sum adds up the delays of the sampleCount probes that were sent in that time.
 	sum         queueDelays
 	sampleCount int
@@ -37,7 +41,7 @@ type limitDrain struct {
 func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays) bool {
 	drain := &l.drain
 	if !drain.isActive {
-		if l.shouldDrain(sample.wall) {
+		if l.shouldDrain(sample) {
 			l.startDrain(sample)
 		}
 		return drain.isActive
@@ -53,6 +57,11 @@ func (l *inFlightLimit) advanceDrain(sample *delaySample, delays queueDelays) bo
 		drain.isActive = false
 		l.foreign.forward = blendDelays(l.foreign.forward, drain.sum.forward/time.Duration(drain.sampleCount))
 		l.foreign.reverse = blendDelays(l.foreign.reverse, drain.sum.reverse/time.Duration(drain.sampleCount))
+		// The rest of the queue was this hop's own. The next drain could come before a reduction has seen it stand.
+		if allowed := l.computeAllowedRoundTrip(); drain.roundTrip > allowed && !l.isLossy(sample.answeredAt) {
+			l.size = max(int(float64(l.size)*float64(allowed)/float64(drain.roundTrip)), l.size/4, minLimit)
+			l.clearRounds = 0
+		}
 	}
 	return true
 }
@@ -62,7 +71,8 @@ func blendDelays(estimate, measured time.Duration) time.Duration {
 	return min((estimate+measured)/2, (estimate+7*measured)/8)
 }
 
-func (l *inFlightLimit) shouldDrain(wall time.Time) bool {
+func (l *inFlightLimit) shouldDrain(sample *delaySample) bool {
+	wall := sample.wall
 	drain := &l.drain
 	roundTrip := l.latency.Smoothed()
 	stride := int64(1)
@@ -80,8 +90,15 @@ func (l *inFlightLimit) shouldDrain(wall time.Time) bool {
 	}
 	hasFallen := l.size < drain.peakSize*2/3
 	drain.peakSize = 0
-	hasForeignQueue := l.foreign.forward+l.foreign.reverse > l.computeTargetDelay() || roundTrip > l.computeExpectedRoundTrip()
-	return l.isSaturated() && (hasFallen || hasForeignQueue || period%(stride*routineDrainPeriods) == 0)
+	switch {
+	case hasFallen || roundTrip > l.computeAllowedRoundTrip() && !l.isLossy(sample.answeredAt):
+		// The queue may be a new foreign one.
+	case l.foreign.forward+l.foreign.reverse > l.computeTargetDelay():
+		stride *= foreignDrainPeriods
+	default:
+		stride *= routineDrainPeriods
+	}
+	return l.isSaturated() && period%stride == 0
 }
 
 func (l *inFlightLimit) startDrain(sample *delaySample) {
@@ -89,6 +106,7 @@ func (l *inFlightLimit) startDrain(sample *delaySample) {
 	l.drain = limitDrain{
 		period:    l.drain.period,
 		isActive:  true,
+		roundTrip: l.latency.Smoothed(),
 		size:      max(emptySize*3/4, l.size/8, minLimit),
 		startedAt: sample.answeredAt,
 		endsAt:    sample.answeredAt.Add(max(l.latency.Smoothed(), minDrainDuration)),

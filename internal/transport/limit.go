@@ -95,10 +95,9 @@ func (l *inFlightLimit) computeTargetDelay() time.Duration {
 	return max(minTargetDelay, l.baseRoundTrip/8)
 }
 
-// computeExpectedRoundTrip returns the mean round trip, without a queue that the limit no longer allows.
-func (l *inFlightLimit) computeExpectedRoundTrip() time.Duration {
-	allowedDelay := 2 * (l.computeTargetDelay() + l.foreign.forward + l.foreign.reverse)
-	return min(l.latency.Smoothed(), l.baseRoundTrip+allowedDelay)
+// computeAllowedRoundTrip returns the round trip with both directions' queues at their targets.
+func (l *inFlightLimit) computeAllowedRoundTrip() time.Duration {
+	return l.baseRoundTrip + 2*(l.computeTargetDelay()+l.foreign.forward+l.foreign.reverse)
 }
 
 // observe adjusts the limit. readKernel returns false where the kernel's state is not available.

@@ -100,7 +100,9 @@ func (w *window) recordSent(size int, now clock.Instant) (shouldProbe bool) {
 	if w.limit.isSaturated() {
 		gain := pacingGain + 1/float64(int(1)<<(doublingRounds-w.limit.clearRounds))
 		share := float64(w.sent-w.intervalStart) / (gain * float64(w.limit.get(now)))
-		w.pacedUntil = max(w.pacedUntil, now.Add(-maxPacingCredit)).Add(time.Duration(share * float64(w.limit.computeExpectedRoundTrip())))
+		// After a reduction, the mean round trip still includes the old queue.
+		roundTrip := min(w.limit.latency.Smoothed(), w.limit.computeAllowedRoundTrip())
+		w.pacedUntil = max(w.pacedUntil, now.Add(-maxPacingCredit)).Add(time.Duration(share * float64(roundTrip)))
 	}
 	w.intervalStart = w.sent
 	isQuiet := !w.limit.isSaturated() && w.inFlight() < interval
