@@ -69,3 +69,21 @@ RACK is off by reasoning, not by measurement: on a path of microseconds, any sch
 The test with real programs once hung for 60 s in `iperf3 -u --reverse`, after a transit router was paused 37 ms into the run. A one-way flow that never fails over was
 the first suspect, and six more runs passed. The cause was iperf3's own setup, which is one datagram with no retry. With that datagram dropped on plain loopback, it hangs the same way.
 The test now keeps one stream running through all three faults, and requires data after each.
+
+## Fewer processors: built, measured, removed
+
+The worst gap to Nebula is a new connection. Its profile is flat: system calls, and thread wakeups at each goroutine handoff. `GOGC=800` changed nothing.
+`GOMAXPROCS=1` cut a closed-loop connect from 2.3–2.6 ms to 1.5–1.8 ms, though that run also limited the load generator. Commit 7abc478 therefore started with one processor and doubled above 80% use.
+
+| Three alternating runs | Go's default | Scaled |
+|---|---|---|
+| Tunnel's CPU ticks in a 2 s connect loop, 32 cores | 127, 153, 150 | 102, 99, 102 |
+| `proxy`, one download on 4 shared cores, Mbit/s | 2,111, 1,460, 2,168 | 1,950, 985, 1,528 |
+| `proxy`, median connect at 500 a second, same cores | 3.16 ms | 3.39 ms |
+
+It saved a third of the CPU time and no latency, and lost throughput in every run. The likely cause is that a process on busy cores never reaches 80%, so it stays at one processor. It was removed.
+
+## Open: many bulk streams of one identity
+
+10,000 downloads at once got 0.1 to 0.2 Gbit/s in total, through `proxy` as well as `tunnel`, against 2.1 Gbit/s for 1,000. The bare stack carries 6 Gbit/s with 3,000,
+so the loss is in the overlay's streams. This was measured before their congestion control was last changed.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -41,7 +40,6 @@ func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, 
 		if err != nil {
 			return err
 		}
-		go tunnel.ScaleProcessors(command.Context())
 		err = run(command.Context(), overlay, arguments)
 		ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
