@@ -34,7 +34,7 @@ type association struct {
 	associationKey
 	listener *Listener
 	// streams is keyed by circuit sequence. It includes ended streams.
-	streams map[uint64]*hostEnd
+	streams map[uint64]circuit
 	// paths leads from the listener's routers to the ingress, and is indexed like routes.
 	paths  [stream.MaxRouteCount]protocol.Path
 	routes stream.Routes
@@ -51,12 +51,43 @@ type association struct {
 	timer clock.Timer
 }
 
+// circuit is an association's entry for one stream. It repeats what an audit lists, so that an audit reads no stream.
+type circuit struct {
+	host *hostEnd
+	// index is the log index that authorized the circuit.
+	index     uint64
+	keyPrefix uint64
+	identity  ids.Identity
+	isOpen    bool
+}
+
+// listSequences returns the circuits that match, ascending.
+func (a *association) listSequences(matches func(circuit) bool) []uint64 {
+	var sequences []uint64
+	for sequence, each := range a.streams {
+		if matches(each) {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.Sort(sequences)
+	return sequences
+}
+
+// listStreams returns the streams of listSequences.
+func (a *association) listStreams(matches func(circuit) bool) []*hostEnd {
+	var hosts []*hostEnd
+	for _, sequence := range a.listSequences(matches) {
+		hosts = append(hosts, a.streams[sequence].host)
+	}
+	return hosts
+}
+
 // findAssociation returns the association of header, and creates it if necessary.
 func (l *Listener) findAssociation(now clock.Instant, header *protocol.Header) *association {
 	key := getAssociationKey(header)
 	found := l.associations[key]
 	if found == nil {
-		found = &association{associationKey: key, listener: l, streams: map[uint64]*hostEnd{}}
+		found = &association{associationKey: key, listener: l, streams: map[uint64]circuit{}}
 		found.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}
 		found.timer.Fire = found.handleTimer
 		found.recordContact(now)
@@ -130,7 +161,7 @@ func (a *association) applyRouters(now clock.Instant) {
 
 // updateBusyStreams lets the streams that await an answer react to a change of the routes.
 func (a *association) updateBusyStreams(now clock.Instant) {
-	for _, host := range listStreams(a.streams, func(host *hostEnd) bool { return host.timer.IsScheduled() }) {
+	for _, host := range a.listStreams(func(each circuit) bool { return each.host.timer.IsScheduled() }) {
 		host.update(now)
 	}
 }

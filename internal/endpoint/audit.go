@@ -46,7 +46,7 @@ func (a *association) handleTimer(now clock.Instant) {
 	l := a.listener
 	if now >= a.expiresAt {
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
-		for _, host := range listStreams(a.streams, func(*hostEnd) bool { return true }) {
+		for _, host := range a.listStreams(func(circuit) bool { return true }) {
 			host.leaveCircuit()
 			host.Fail(now, cause)
 		}
@@ -63,7 +63,7 @@ func (a *association) handleTimer(now clock.Instant) {
 
 // sendAudit lists the open streams' circuits, on another route than the last time.
 func (a *association) sendAudit(now clock.Instant) {
-	open := listStreams(a.streams, func(host *hostEnd) bool { return !host.HasEnded() })
+	open := a.listSequences(func(each circuit) bool { return each.isOpen })
 	a.audit.unanswered = nil
 	if len(open) == 0 {
 		a.scheduleAudit(now)
@@ -79,10 +79,11 @@ func (a *association) sendAudit(now clock.Instant) {
 	a.audit.retryCount++
 	for chunk := range slices.Chunk(open, protocol.MaxAuditSize) {
 		audit := &wirev1.Audit{Circuits: make([]*wirev1.AuditedCircuit, len(chunk))}
-		for index, host := range chunk {
-			audit.Circuits[index] = &wirev1.AuditedCircuit{
-				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
-			}
+		listed := make([]wirev1.AuditedCircuit, len(chunk))
+		for index, sequence := range chunk {
+			each := a.streams[sequence]
+			listed[index] = wirev1.AuditedCircuit{Sequence: sequence, IdentityId: uint32(each.identity), KeyPrefix: each.keyPrefix, Index: each.index}
+			audit.Circuits[index] = &listed[index]
 		}
 		a.listener.lastRequestID++
 		a.audit.unanswered = append(a.audit.unanswered, a.listener.lastRequestID)
@@ -132,7 +133,7 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 
 func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
 	for _, sequence := range sequences {
-		if host := a.streams[sequence]; host != nil {
+		if host := a.streams[sequence].host; host != nil {
 			host.closeCircuit(now, cause, resumeWithin)
 		}
 	}
@@ -167,10 +168,10 @@ func (a *association) handleDenied(now clock.Instant, denied *wirev1.Denied) {
 	if denied.Error == nil {
 		return
 	}
-	isDenied := func(host *hostEnd) bool {
-		return uint32(host.caller.Identity) == denied.IdentityId && host.caller.KeyPrefix == denied.KeyPrefix && host.index <= denied.Error.Index
+	isDenied := func(each circuit) bool {
+		return uint32(each.identity) == denied.IdentityId && each.keyPrefix == denied.KeyPrefix && each.index <= denied.Error.Index
 	}
-	for _, host := range listStreams(a.streams, isDenied) {
+	for _, host := range a.listStreams(isDenied) {
 		host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
 	}
 }

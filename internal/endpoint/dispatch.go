@@ -56,7 +56,7 @@ func (l *Listener) handleSegment(now clock.Instant, flags protocol.Flags, header
 // findStream returns the stream on the circuit of header, or nil.
 func (l *Listener) findStream(header *protocol.Header) *hostEnd {
 	if found := l.associations[getAssociationKey(header)]; found != nil {
-		return found.streams[header.Sequence]
+		return found.streams[header.Sequence].host
 	}
 	return nil
 }
@@ -103,7 +103,10 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 		return
 	}
 	if host := l.streams[envelope.Stream]; host != nil {
-		l.deliverSegment(now, flags, header, host, &envelope)
+		// The second copy of the first open brings nothing new, so it is not decrypted.
+		if isSecondCopy := envelope.Counter == 1 && host.machine.IsNewest(2); !isSecondCopy {
+			l.deliverSegment(now, flags, header, host, &envelope)
+		}
 		return
 	}
 	found := l.sessions[envelope.Stream.Session]
@@ -124,7 +127,8 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	workspace := acquireWorkspace()
 	defer workspacePool.Put(workspace)
 	var incoming stream.Segment
-	if !source.openSegment(workspace, envelope, &incoming) {
+	key, isAuthentic := source.openSegment(workspace, envelope, &incoming)
+	if !isAuthentic {
 		return
 	}
 	if envelope.Form == secure.FormOpen {
@@ -143,7 +147,10 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source, serial: l.endpoint.lastSerial}
 	host.initialize(l.endpoint, host, &source.account.Account, true, incoming.Has(stream.FlagPacketFlow))
 	host.id = envelope.Stream
-	host.key = source.keys.DeriveKey(number)
+	host.key = key
+	if envelope.Form == secure.FormHello {
+		host.key = source.keys.DeriveKey(number)
+	}
 	host.destination = incoming.Destination
 	l.streams[host.id] = host
 	l.openCount++

@@ -24,8 +24,6 @@ type hostEnd struct {
 	// association and sequence name the circuit. association is nil while there is none.
 	association *association
 	sequence    uint64
-	// index is the log index that authorized the circuit.
-	index uint64
 	// expiresAt is when a stream without a circuit ends, and is clock.Never otherwise.
 	expiresAt clock.Instant
 	// serial orders the listener's streams.
@@ -78,9 +76,8 @@ func (h *hostEnd) attach(now clock.Instant, owner *association, route stream.Rou
 	h.leaveCircuit()
 	h.association = owner
 	h.sequence = header.Sequence
-	h.index = header.Index
 	h.expiresAt = clock.Never
-	owner.streams[h.sequence] = h
+	owner.streams[h.sequence] = circuit{host: h, index: header.Index, keyPrefix: header.KeyPrefix, identity: header.Identity, isOpen: !h.HasEnded()}
 	h.machine.Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
 }
 
@@ -106,7 +103,11 @@ func (h *hostEnd) closeCircuit(now clock.Instant, cause error, resumeWithin time
 // openSegment decrypts and parses a segment from the client, and reports whether it is authentic.
 func (h *hostEnd) openSegment(workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) bool {
 	if envelope.Form == secure.FormHello {
-		return h.session != nil && h.session.openSegment(workspace, envelope, incoming)
+		if h.session == nil {
+			return false
+		}
+		_, isAuthentic := h.session.openSegment(workspace, envelope, incoming)
+		return isAuthentic
 	}
 	if !h.key.Open(workspace, secure.FromClient, envelope) || incoming.Parse(envelope.Counter, workspace.Buffer) != nil {
 		return false
@@ -168,5 +169,10 @@ func (h *hostEnd) abort(now clock.Instant, cause error) {
 
 func (h *hostEnd) handleEnd(now clock.Instant, _ error) {
 	h.expiresAt = clock.Never
+	if h.association != nil {
+		ended := h.association.streams[h.sequence]
+		ended.isOpen = false
+		h.association.streams[h.sequence] = ended
+	}
 	h.listener.retireStream(now, h)
 }

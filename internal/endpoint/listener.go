@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -158,7 +159,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	}
 	l.isClosed = true
 	l.isDraining = true
-	for _, host := range listStreams(l.streams, func(*hostEnd) bool { return true }) {
+	for _, host := range slices.SortedFunc(maps.Values(l.streams), func(a, b *hostEnd) int { return cmp.Compare(a.serial, b.serial) }) {
 		host.Fail(now, cause)
 		l.removeStream(host)
 	}
@@ -172,18 +173,6 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	clear(l.associations)
 	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
 	delete(l.endpoint.listeners, l.binding)
-}
-
-// listStreams returns the streams that match, oldest first.
-func listStreams[Key comparable](streams map[Key]*hostEnd, matches func(*hostEnd) bool) []*hostEnd {
-	var listed []*hostEnd
-	for _, host := range streams {
-		if matches(host) {
-			listed = append(listed, host)
-		}
-	}
-	slices.SortFunc(listed, func(a, b *hostEnd) int { return cmp.Compare(a.serial, b.serial) })
-	return listed
 }
 
 // checkCapacity returns an error unless the listener can take another stream of payer.

@@ -51,14 +51,14 @@ type session struct {
 	refusedNumber uint32
 }
 
-// openSegment decrypts and parses an open, and reports whether it is authentic.
-func (s *session) openSegment(workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) bool {
+// openSegment decrypts and parses an open, and returns its key and whether it is authentic.
+func (s *session) openSegment(workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) (secure.StreamKey, bool) {
 	deriveKey := s.keys.DeriveKey
 	if envelope.Form == secure.FormHello {
 		deriveKey = s.keys.DeriveEarlyKey
 	}
 	key := deriveKey(envelope.Stream.Number)
-	return key.Open(workspace, secure.FromClient, envelope) && incoming.Parse(envelope.Counter, workspace.Buffer) == nil
+	return key, key.Open(workspace, secure.FromClient, envelope) && incoming.Parse(envelope.Counter, workspace.Buffer) == nil
 }
 
 // sealRefusal records cause for a stream that is in seen and not in confirmed, and returns its segment.

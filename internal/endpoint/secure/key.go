@@ -38,9 +38,13 @@ const (
 
 type secret [secretSize]byte
 
-func (s *secret) derive(label byte, number uint64) secret {
+func (s *secret) expand(label byte, number uint64, size int) []byte {
 	info := binary.BigEndian.AppendUint64([]byte{label}, number)
-	return secret(mustSucceed(hkdf.Expand(sha256.New, s[:], string(info), secretSize)))
+	return mustSucceed(hkdf.Expand(sha256.New, s[:], string(info), size))
+}
+
+func (s *secret) derive(label byte, number uint64) secret {
+	return secret(s.expand(label, number, secretSize))
 }
 
 func (s secret) newCipher() cipher.AEAD {
@@ -57,7 +61,8 @@ func mustSucceed[T any](value T, err error) T {
 
 // StreamKey encrypts both directions of one stream.
 type StreamKey struct {
-	secret secret
+	// first is the AES key of epoch 0, which most streams never leave. secret yields those of the others.
+	first, secret secret
 	// cacheIndex is random, so that the use of cipherCache reveals nothing about secret.
 	cacheIndex uint32
 }
@@ -69,7 +74,7 @@ type cachedCipher struct {
 }
 
 // cipherCache holds the expanded keys of the process's busy streams. One takes
-// 1.3 KB, twice as much as the rest of an idle stream, and 1 µs to rebuild.
+// 1.3 KB, twice as much as the rest of an idle stream, and under 1 µs to rebuild.
 var cipherCache [1 << 14]atomic.Pointer[cachedCipher]
 
 func (k *StreamKey) getCacheEntry(epoch uint64) *atomic.Pointer[cachedCipher] {
@@ -85,7 +90,11 @@ func (k *StreamKey) getCipher(counter uint64) cipher.AEAD {
 	entry := k.getCacheEntry(epoch)
 	cached := entry.Load()
 	if !k.owns(cached) || cached.epoch != epoch {
-		cached = &cachedCipher{secret: k.secret, epoch: epoch, aead: k.secret.derive(labelEpoch, epoch).newCipher()}
+		key := k.first
+		if epoch > 0 {
+			key = k.secret.derive(labelEpoch, epoch)
+		}
+		cached = &cachedCipher{secret: k.secret, epoch: epoch, aead: key.newCipher()}
 		entry.Store(cached)
 	}
 	return cached.aead
@@ -142,7 +151,8 @@ type SessionKeys struct {
 }
 
 func (s *SessionKeys) newStreamKey(source *secret, number uint32) StreamKey {
-	return StreamKey{secret: source.derive(labelStream, uint64(number)), cacheIndex: uint32(s.ID) + number}
+	expanded := source.expand(labelStream, uint64(number), 2*secretSize)
+	return StreamKey{first: secret(expanded), secret: secret(expanded[secretSize:]), cacheIndex: uint32(s.ID) + number}
 }
 
 // DeriveEarlyKey returns the key of a stream's FormHello segments.

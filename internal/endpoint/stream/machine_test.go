@@ -88,3 +88,19 @@ func FuzzMachine(f *testing.F) {
 		}
 	})
 }
+
+func TestProbesOfAllAccountsAreBounded(t *testing.T) {
+	const accountCount = 100_000
+	budget := &Budget{}
+	probeCount := 0
+	for range accountCount {
+		account := &Account{Budget: budget}
+		account.recordTransmission()
+		if account.takeProbe(clock.Instant(time.Hour)) {
+			probeCount++
+		}
+	}
+	if expected := accountCount / probeCost; probeCount < expected || probeCount > expected+probeBurst*endpointRefillFactor {
+		t.Errorf("probe_count=%d, expected %d and one burst", probeCount, expected)
+	}
+}
