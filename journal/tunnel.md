@@ -83,7 +83,7 @@ The worst gap to Nebula is a new connection. Its profile is flat: system calls, 
 
 It saved a third of the CPU time and no latency, and lost throughput in every run. The likely cause is that a process on busy cores never reaches 80%, so it stays at one processor. It was removed.
 
-## Open: many bulk streams of one identity
+## Many bulk streams of one identity
 
 10,000 downloads at once got 0.1 to 0.2 Gbit/s in total, through `proxy` as well as `tunnel`, against 2.1 Gbit/s for 1,000. The bare stack carries 6 Gbit/s with 3,000,
-so the loss is in the overlay's streams. This was measured before their congestion control was last changed.
+so the loss was in the overlay's streams. After their congestion control changed, one run gave 0.9 Gbit/s, and every stream was served.
