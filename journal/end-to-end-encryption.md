@@ -57,7 +57,7 @@ A miss costs 1 µs. A timer that frees the key of an idle stream would cost a wa
 | A connect of 256 B and 1 KiB, with a handshake | 681 µs |
 | The same in an existing session | 40 µs |
 | One stream | 515 MB/s, with 43% of the time in AES-GCM and about a third in the model's copies |
-| An idle stream, with its `Conn` and its entries in the listener's maps | 753 B an end. The aim was 600 |
+| An idle stream, with its `Conn` and its entries in the listener's maps | 753 B an end, and 970 B after later additions. The aim was 600 |
 
 At 7,500 handshakes a second that is 3 to 5 of the reference scenario's 102 cores.
 

@@ -1,0 +1,71 @@
+# What a connect costs
+
+## Problem
+
+The reference load should take no more CPU than v0.2.0's, and half if possible. Profiles of all three roles show system calls and the Go scheduler's wake-ups on top, and they follow the number of socket writes.
+So the unit here is writes for each connect, with all other traffic of the scenario divided among the connects.
+
+Method: `region-fire.yaml --scale 0.03 --seed 21` without faults, 30 s, one run each, on a quiet 8-core VM. A temporary counter attributed each write to its first frame that could not wait.
+A route has 4.7 hops from device to host. For each connect the scenario also has 1.33 echo exchanges and 20 device-seconds of idleness.
+
+| Writes for each connect | Before | Deferred acknowledgments | Roofline |
+|---|---|---|---|
+| Open, two routes | 8.6 | 8.6 | 4.7 |
+| Reply | 4.8 | 4.8 | 4.7 |
+| Echo exchanges | 12.7 | 12.7 | 12.5 |
+| Close | 4.7 | 4.7 | 4.7 |
+| Acknowledgments of replies and closes | 15.8 | 1.4 | 0 |
+| `CloseChannel` | 0.9 | 0.9 | 0 |
+| Device keepalives and their answers | 3.9 | 3.8 | 2.0 |
+| Controllers' statuses, heartbeats, reports, logins and resolves | 6.8 | 6.8 | |
+| Link heartbeats | 0.5 | 0.6 | |
+| Audits, 8 frames | 0.2 | 0.3 | 0 |
+| **All, by the simulator's count** | **59.2** | **45.0** | 28.6 and the controllers |
+| CPU of all nodes, ms | 9.76 | 9.01 | |
+
+Each write is one packet, and TCP may add an acknowledgment. The 14 writes that went saved 0.75 ms, or 53 µs each. At that price the 45 that remain are a quarter of the CPU:
+at this scale the rest includes 2 ms of controllers, which mostly does not grow with the load, the load generator, and 0.3 ms of handshakes. Cycles were not counted, because the VM has no performance counters.
+
+An idle device costs two writes in 10 s, where one would prove it alive. The answer carries the beacon for its next login and tells it of a dead router, so it stays.
+An idle link costs two writes in 3 s, or in 0.5 s between transit routers.
+
+## Deferred acknowledgments
+
+A reply that holds the first acknowledgment of its request is covered by the requester's timeout, so its own acknowledgment waits up to 8 s for the next request or the close.
+If the reply is lost, the requester's ping makes the sender repeat it, and the slowest exchange over a dying route stays at 187 ms. The host then also has no timeout for most replies, so an overloaded host sends no probes for them.
+The close of a stream with nothing left to deliver travels at once, and is acknowledged in the background class. On links such frames almost always share a packet: 5.2 frames took 0.14 writes.
+
+The price: if a route dies silently just then, such a close reaches the host after 2.6 s instead of 150 ms. `CloseWrite`, a close behind unacknowledged data, and `Shutdown` do not wait.
+
+| Rejected | Why |
+|---|---|
+| No acknowledgment of a close | A lost close would reach the server as a reset, and a printer would discard a complete job |
+| The close itself in the background class | It saves about 3 writes, and delays the server's EOF by 400 ms or more |
+
+## Opens on both routes, or hedged
+
+The first 90 s of the same scenario with its faults, one run each. The hedged open takes the second route at its first timeout.
+
+| | Writes for each connect | CPU, ms | Warm p99; p99.9 after the fire | Cold p99.9 |
+|---|---|---|---|---|
+| **Both routes** | 46.6 | 9.53 | 86; 97 ms | 144 ms |
+| Hedged | 43.1 | 9.34 | 92; 390 ms | 632 ms |
+
+## A second transit router's death
+
+Both runs showed data gaps of 1.8 s when a second transit router died 5 s after the first. A trace showed that both routes of the stalled streams crossed that router.
+One cause is confirmed: the ingress's suspicion names every transit router of a failed route, healthy ones too, and the controller then finds no disjoint pair.
+The ingress now asks again each second while it has such hints and its routes share a router. **That did not remove the gaps.** Of about 300 streams, the slowest still waits 1.2 to 1.8 s,
+and the p99 was 246, 250 and 1,160 ms in three runs, against 1,170, 1,750 and 1,063 before. (The first two asked again after 3 s.) The remaining cause is not known. A single router's death stays under 250 ms.
+
+## One connection through `proxy` and `host`
+
+Four cores of the same VM, one router, a median of 300 and 3 s of download, three rounds. Direct TCP took 0.91 ms to connect and echo, and 0.54 ms for an echo, so wake-ups on this VM are slow.
+
+| | New connection and echo, ms | Echo, ms | Mbit/s |
+|---|---|---|---|
+| v0.2.0 | 3.2 to 3.7 | 1.3 to 1.6 | 2,142 to 2,737 |
+| Now, two runs | 3.6 to 5.8; 2.4 to 2.8 | 1.7 to 2.0; 0.9 to 1.4 | 1,890 to 2,337; 2,150 to 2,507 |
+
+The runs differ more than the versions do. The sender is one goroutine at 98% of a core: 42% system calls, 30% AES-GCM for the stream and for TLS, 16% copies.
+On a busy machine, segments of 64 KiB changed nothing (2,915 to 2,953 Mbit/s against 2,573 to 3,093), and handing TLS and the write to another goroutine was slower (2,045 to 2,497). Neither was kept, nor measured on a quiet machine.
