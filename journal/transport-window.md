@@ -61,3 +61,35 @@ clock. Unsynchronized machines end at the line's own queue, as plain TCP does. A
 **Two packets for each probe** on a slow line gained 1% of goodput and cost 5 ms. Not kept.
 
 **A 5 ms modem queue** is below the target, so the hop overflows it: 91% and 53 ms, against 92% and 23 ms. At 10 ms the echo is 38 against 26.
+
+## What the real path showed
+
+The figures above are from one hop. `holdfast-sim bench link` with the whole path, on a machine that was often overloaded, found more.
+
+**Jitter collapsed the limit.** At a load average of 90, one stream got 5 to 12% of direct TCP on 100 Mbit/s, and at 200 it got 1% of the lossy line. Wi-Fi or a busy router would do the same.
+Three causes: one late round lowered the limit; one stall marked every stream; and the foreign queue was the *least* delay, which stays near zero when most packets, but not all, are late.
+Now a queue must stand for 250 ms to lower the limit and 100 ms to mark, and a drain measures the *mean*. The same cases then gave 84 to 98% at load averages up to 250.
+The mean has a price: with three hops on 2 Mbit/s, one start-up burst inside a drain raised the queue to 134 ms for 10 s, so the estimate now falls faster than it rises.
+
+**Drains cost 1 to 3%.** A hop with a steady limit now drains every 8 s. That is what brought 2 Mbit/s from 89% to 93%, together with segments of 8 KiB instead of 4.
+
+**A drain could prevent the reduction that it called for.** On 2 Mbit/s a long queue caused a drain each second, the limit doubled in the empty queue, and the next drain came before the queue had stood for 250 ms:
+echoes of 91 to 120 ms in 5 of 14 runs. A drain that finds the queue to be the hop's own now lowers the limit itself: 43 to 52 ms in 12 runs.
+
+**BBR never left its start-up phase** on the lossy line, because the hop kept it short of data. It paced at three times the line's rate and retransmitted a fifth of its packets: 72% of direct TCP.
+A lossy hop now ignores the kernel's queue and looks only at its unsent bytes: 95 to 98%. Pacing by the mean round trip instead gave 83 to 88% of the line on one hop, about the same, and was not needed as well.
+BBR's 200 ms probe of the round trip, every 10 s, remains in the echo's p99.
+
+**64 kbit/s got 19 to 44 kbit/s, where direct TCP gets 60.** Wrong guesses first: more probes, and a faster reduction, left it at 20 to 38. A trace of segments showed four causes.
+
+| Cause | Fix |
+|---|---|
+| The first 16 KiB overflowed the modem, TCP stalled for seconds, the router became suspect, and the stream sent everything again on its other route | Bulk data starts at 7,000 bytes in flight, and triples as the line proves itself. This gained the most: 25 to 48 kbit/s became 48 to 52. |
+| A drain's limit was under one packet, so pacing paused for up to 9 s | A floor of one packet |
+| Each timeout repeated 1 KiB, which is 175 ms of the line | A bulk transfer sends only a ping |
+| The other route answered first, through the same queue | A late answer delays the move. No gain by itself. |
+
+**1,000 streams got 3 to 20% of 70 Mbit/s** with an idle line and a receive window of 6 KiB. The kernel was under TCP memory pressure: on loopback, whose segments have 64 KiB,
+each waiting stream held 3.9 MB in its application's socket. The relay now announces segments of 7,000 bytes on its local sockets. With 15,000 a stream held 0.8 MB, and the same case got 95%.
+Other loads used TCP memory during both runs, so the second figure does not prove the cause alone.
+Before that, each stream's 128 KiB of backlog had exhausted the memory budget, and segments shrank to 1 KiB. The backlog now follows the congestion window.

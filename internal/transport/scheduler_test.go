@@ -139,6 +139,18 @@ func TestSmallFrameOvertakesEveryBacklog(t *testing.T) {
 	}
 }
 
+func TestCircuitOfSmallFramesCatchesUp(t *testing.T) {
+	s := newTestScheduler()
+	for circuit := range 200 {
+		s.add(protocol.Flow{Circuit: uint64(1 + circuit)}, 0, 8<<10, 1)
+	}
+	s.add(protocol.Flow{}, 0, 100, 100)
+	s.run(32 << 10)
+	if size := s.sentSizes[protocol.Flow{}]; size != 100*100 {
+		t.Errorf("%d bytes of the small frames were sent, expected all %d", size, 100*100)
+	}
+}
+
 func TestSparseFramesCountAgainstTheirIdentity(t *testing.T) {
 	s := newTestScheduler()
 	flooding := protocol.Flow{Identity: 1, Circuit: 1}

@@ -16,7 +16,7 @@ const (
 )
 
 // Below a class, a node enters one of the first two tiers when it gets a frame,
-// and moves to tierBacklogged once it has used one turn.
+// and moves to tierBacklogged once it has used one turn, unless it is a circuit of small frames.
 const (
 	// tierSparse holds the nodes whose first frame has at most maxSparseSize bytes.
 	tierSparse = iota
@@ -144,8 +144,13 @@ func (n *node) selectChild(quantum int) *node {
 		if child.deficit > 0 || isInFrame || n.key.level == levelRoot {
 			return child
 		}
+		// A circuit of small frames that once fell behind would never catch up in a round of large ones.
+		tier := tierBacklogged
+		if child.key.level == levelCircuit && child.isSparse() {
+			tier = tierSparse
+		}
 		child.unlink()
-		child.link(tierBacklogged)
+		child.link(tier)
 		child.deficit += quantum
 		child.expressSize = max(0, child.expressSize-quantum)
 		if child.next == child {
