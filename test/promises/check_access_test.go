@@ -8,6 +8,10 @@ import (
 
 const (
 	revocationBound = 2 * time.Second
+	// degradedRevocationBound applies while controllers are missing.
+	degradedRevocationBound = 10 * time.Second
+	// methodDisable revokes at the OIDC provider, which takes effect when the session expires.
+	methodDisable = "disable"
 	// renewalAllowance bounds how long before an outage a survivor last renewed its lease.
 	renewalAllowance = 2500 * time.Millisecond
 	// usefulLatency is the latency up to which a success counts toward throughput.
@@ -113,24 +117,36 @@ func verifyPolicy(h *history, v *verdict) {
 	}
 }
 
+// verifyForbiddenWrites finds the forbidden writes that applied although their callers got no success.
+func verifyForbiddenWrites(h *history, v *verdict) {
+	for name := range h.FinalIdentities {
+		if strings.HasPrefix(name, forbiddenPrefix) {
+			v.require(false, "a forbidden write created identity %q", name)
+		}
+	}
+}
+
 // verifyRevocations requires a revoked identity's stream to be reset, and all its later dials to fail.
 func verifyRevocations(h *history, v *verdict) {
+	deliveryCounts := h.countDeliveries()
 	for _, r := range h.Revocations {
 		v.require(r.Code == codeOK, "the revocation failed: %+v", r)
-		// Without quorum the ingress may first have to delegate the circuit.
-		bound := revocationBound
-		if r.Uninformed != (interval{}) {
-			bound = 10 * time.Second
-		}
 		for _, s := range h.Streams {
 			if s.Client == r.Client {
-				v.require(s.Code != codeEOF || s.WriteConsumedReset, "a revoked stream ended cleanly: %+v", s)
-				v.require(h.measureLatency(interval{r.End, s.End}) <= bound, "%+v outlived %+v", s, r)
+				v.require(s.Code == codeReset, "a revoked stream ended cleanly: %+v", s)
+				v.require(h.measureLatency(interval{r.End, s.End}) <= r.Bound, "%+v outlived %+v", s, r)
 			}
 		}
 		for _, d := range h.Dials {
-			if d.Client == r.Client && h.measureLatency(interval{r.End, d.Start}) > revocationBound && !r.Uninformed.overlaps(d.interval) {
-				v.require(!d.Connected, "%+v connected after %+v", d, r)
+			if d.Client != r.Client {
+				continue
+			}
+			bound := revocationBound
+			if r.Method == methodDisable || r.Uninformed.overlaps(d.interval) {
+				bound = r.Bound
+			}
+			if h.measureLatency(interval{r.End, d.Start}) > bound {
+				v.require(!d.Connected && deliveryCounts[d.ID] == 0, "%+v reached a host after %+v", d, r)
 			}
 		}
 	}

@@ -4,11 +4,15 @@ import "fmt"
 
 // These checks also count the expectations that the fault schedule records.
 const (
-	checkDurability  = "P1 durability"
-	checkPolicy      = "policy"
-	checkHosting     = "F3 hosting"
-	checkRecovery    = "recovery"
-	checkConvergence = "convergence"
+	checkDurability    = "P1 durability"
+	checkPolicy        = "policy"
+	checkBlocks        = "pending blocks"
+	checkRoles         = "roles"
+	checkStaff         = "staff"
+	checkRemovedAdmins = "removed admins"
+	checkHosting       = "F3 hosting"
+	checkRecovery      = "recovery"
+	checkConvergence   = "convergence"
 )
 
 // checks maps each promise to its verification. One without a function consists of expectations only.
@@ -31,6 +35,11 @@ var checks = []struct {
 	{checkHosting, nil},
 	{checkPolicy, verifyPolicy},
 	{"revocation", verifyRevocations},
+	{checkBlocks, nil},
+	{checkRoles, verifyForbiddenWrites},
+	{checkStaff, nil},
+	{checkRemovedAdmins, nil},
+	{"datagrams", verifyDatagrams},
 	{"early data", verifyEarlyData},
 	{"stream content", verifyStreamContent},
 	{"stream survival", verifyStreamSurvival},

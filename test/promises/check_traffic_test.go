@@ -51,6 +51,20 @@ func verifyStreamContent(h *history, v *verdict) {
 	}
 }
 
+// verifyDatagrams requires a flow whose routers and host are intact to deliver all but what is in flight at its end.
+// The checks of streams cover its content, its stalls and its revocation.
+func verifyDatagrams(h *history, v *verdict) {
+	const inFlightCount = uint64(stallBound / datagramInterval)
+	for _, s := range h.Streams {
+		isIntact := !h.hasFault(s.interval, func(f fault) bool { return f.Role != roleController })
+		// The proxy's flow may never have had a circuit.
+		hadCircuit := s.Service != tunnelService || s.ReceivedCount > 0 && len(s.Stalls) == len(s.listFlowStalls())
+		if s.IsFlow && isIntact && hadCircuit {
+			v.require(s.ReceivedCount+inFlightCount >= s.SentCount, "datagrams were lost on an intact path: %+v", s)
+		}
+	}
+}
+
 func verifySingleOwner(h *history, v *verdict) {
 	owners := map[ownership]string{}
 	for _, o := range h.Ownerships {
@@ -62,7 +76,7 @@ func verifySingleOwner(h *history, v *verdict) {
 
 // listEstablishedStreams omits revoked streams, and those whose proxy never got a circuit.
 func (h *history) listEstablishedStreams() []stream {
-	return slices.DeleteFunc(slices.Clone(h.Streams), func(s stream) bool { return s.ReceivedCount == 0 || strings.HasPrefix(s.Client, "revoked-") })
+	return slices.DeleteFunc(slices.Clone(h.Streams), func(s stream) bool { return s.ReceivedCount == 0 || strings.HasPrefix(s.Client, revokedPrefix) })
 }
 
 // isDisrupted reports whether s may have lost an endpoint.
@@ -93,7 +107,7 @@ func verifyStreamSurvival(h *history, v *verdict) {
 	for _, s := range h.listEstablishedStreams() {
 		aborted := s.Aborted || s.Ending == endingHostAbort && s.SentCount > hostAbortOffset
 		if !aborted && !h.isDisrupted(s) {
-			v.require(s.Code == codeEOF && !s.WriteConsumedReset, "reset without cause: %+v", s)
+			v.require(s.Code == codeOK || s.Code == codeEOF && !s.WriteConsumedReset, "reset without cause: %+v", s)
 		}
 	}
 }

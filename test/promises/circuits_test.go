@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -16,8 +15,6 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
-
-var runLongTests = flag.Bool("long", false, "also run the tests that wait for minutes")
 
 // These tests each need one exact arrangement of faults, which the random episodes do not draw.
 const (
@@ -147,19 +144,16 @@ func TestRevocationClosesCircuitOfStaleOwner(t *testing.T) {
 	for _, informed := range c.revokeBehindOwner(pair)[1:] {
 		c.requireNoError(informed.process.Signal(syscall.SIGKILL))
 	}
-	c.requireReset(pair, 10*time.Second)
+	c.requireReset(pair, degradedRevocationBound)
 }
 
 func TestRevocationKnownOnlyToEgressClosesCircuit(t *testing.T) {
-	if !*runLongTests {
-		t.Skip("needs -long")
-	}
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), 10*time.Minute)
 	c.startRelays()
 	pair := c.openPairs(c.openDialer(), "revoked", "", 1)[0]
 	c.revokeBehindOwner(pair, slices.DeleteFunc(slices.Clone(c.Routers), func(n *node) bool { return n.Name == egressRouter })...)
-	c.requireReset(pair, 5*time.Minute)
+	c.requireReset(pair, degradedRevocationBound)
 }
 
 func TestOnlyFlaggedServiceClosesOnSessionExpiry(t *testing.T) {

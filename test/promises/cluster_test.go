@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -61,7 +62,13 @@ type cluster struct {
 	admin        []endpoint
 	devices      []*sdk.Client
 	proxyAddress string
-	lastID       atomic.Uint64
+	// proxyDatagramAddress is the proxy's UDP port for tunnelService.
+	proxyDatagramAddress string
+	// The next three fields are set by the role and staff workloads.
+	helpdeskIdentity     string
+	provider             *oidctest.Provider
+	staffEnrollmentToken string
+	lastID               atomic.Uint64
 	// partition is nil while the relays pass everything.
 	partition atomic.Pointer[partition]
 	// workload ends when the clients must stop.
@@ -109,18 +116,28 @@ func (c *cluster) startHosts() {
 	c.requireNoError(err)
 	c.t.Cleanup(func() { target.Close() })
 	go serveConnections(target, func(event hostEvent) { appendEvent(&c.recorder, &c.HostEvents, event) })
+	datagramTarget, err := net.ListenPacket("udp", "127.0.0.1:0")
+	c.requireNoError(err)
+	c.t.Cleanup(func() { datagramTarget.Close() })
+	go echoDatagrams(datagramTarget)
 	c.hosts = append(c.hosts, c.startProcess("host-3", binaryPath, "host", "--identity", c.enroll("host-3", "host"),
-		"--service", tunnelService, "--target", target.Addr().String(), "--health-interval", "0"))
+		"--service", tunnelService, "--target", target.Addr().String(),
+		"--service", tunnelService, "--target", "udp://"+datagramTarget.LocalAddr().String(), "--health-interval", "0"))
 	_, err = c.runAsAdmin(fmt.Sprintf("kind: Terminator\nname: direct\nservice: %s\nrouter: %s\ntarget: %s\n", routerService, hostingRouter, target.Addr()), "apply", "-f", "-")
 	c.requireNoError(err)
 
-	// The proxy gets a loopback port that was free a moment ago.
+	// The proxy gets loopback ports that were free a moment ago.
 	reservation, err := net.Listen("tcp", "127.0.0.1:0")
 	c.requireNoError(err)
 	c.proxyAddress = reservation.Addr().String()
+	datagramReservation, err := net.ListenPacket("udp", "127.0.0.1:0")
+	c.requireNoError(err)
+	c.proxyDatagramAddress = datagramReservation.LocalAddr().String()
 	identityFile := c.enroll("proxy", "device")
 	reservation.Close()
-	c.hosts = append(c.hosts, c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress))
+	datagramReservation.Close()
+	c.hosts = append(c.hosts, c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress,
+		"--service", tunnelService, "--listen", "udp://"+c.proxyDatagramAddress))
 }
 
 func (c *cluster) startProcess(name string, command ...string) *node {
@@ -150,15 +167,31 @@ func (c *cluster) enroll(name, attribute string) string {
 		if _, err := c.runAsAdmin(formatIdentity(name, attribute), "apply", "-f", "-"); err != nil {
 			return err
 		}
-		var enrollment struct{ Token string }
-		output, err := c.runAsAdmin("", "enrollment", "create", "--for", name)
-		if err := errors.Join(err, json.Unmarshal(output, &enrollment)); err != nil {
-			return err
-		}
-		_, err = runHoldfast(enrollment.Token, "enroll", "--token", "-", "--out", path)
-		return err
+		return c.enrollExisting(c.AdminIdentity, name, path)
 	}))
 	return path
+}
+
+// enrollExisting gives the identity name a new key in path, on the authority of the identity in actorFile.
+func (c *cluster) enrollExisting(actorFile, name, path string) error {
+	var enrollment struct{ Token string }
+	if err := runJSON(&enrollment, "--identity", actorFile, "-o", "json", "enrollment", "create", "--for", name); err != nil {
+		return err
+	}
+	_, err := runHoldfast(enrollment.Token, "enroll", "--token", "-", "--out", path)
+	return err
+}
+
+// disableTicketCache restarts routers with ticket_cache: off.
+func (c *cluster) disableTicketCache(routers ...*node) {
+	for _, router := range routers {
+		router.terminate(syscall.SIGKILL)
+		configFile := router.Command[len(router.Command)-1]
+		config, err := os.ReadFile(configFile)
+		c.requireNoError(err)
+		c.requireNoError(os.WriteFile(configFile, append(config, "ticket_cache: off\n"...), 0o600))
+		c.requireNoError(router.start(c.resolvePath("logs")))
+	}
 }
 
 func formatIdentity(name, attribute string) string {
@@ -166,7 +199,11 @@ func formatIdentity(name, attribute string) string {
 }
 
 func (c *cluster) openClient(name, attribute string, options ...sdk.Option) *sdk.Client {
-	client, err := sdk.Open(context.Background(), c.enroll(name, attribute), options...)
+	return c.openIdentityFile(c.enroll(name, attribute), options...)
+}
+
+func (c *cluster) openIdentityFile(path string, options ...sdk.Option) *sdk.Client {
+	client, err := sdk.Open(context.Background(), path, options...)
 	c.requireNoError(err)
 	c.t.Cleanup(func() { client.Close() })
 	return client

@@ -20,6 +20,9 @@ var (
 		{"lease expiry", (*injector).runLeaseExpiry},
 		{"stale disk in a bare majority", (*injector).runStaleMajority},
 		{"revocation", (*injector).runRevocation},
+		{"pending block", (*injector).runPendingBlock},
+		{"removed admin", (*injector).runRemovedAdmin},
+		{"staff revocation", (*injector).runStaffRevocation},
 	}
 	randomEpisodes = append([]episode{
 		{"minority loss", (*injector).runMinorityLoss},
@@ -42,35 +45,6 @@ var (
 
 // repairPeriod allows for silence detection, a takeover and a reroute, twice over.
 const repairPeriod = 5 * time.Second
-
-func (j *injector) runRevocation() {
-	target := j.openRevocationTarget()
-	time.Sleep(300 * time.Millisecond)
-	appendEvent(&j.recorder, &j.Revocations, j.revokeTarget(target, chooseOne(j.random, "delete", "detach", "block")))
-	time.Sleep(revocationBound)
-}
-
-// runDegradedRevocation revokes an identity just after two controllers fail, one of which may own its circuit.
-func (j *injector) runDegradedRevocation() {
-	target := j.openRevocationTarget()
-	j.injectRandomFaults(j.shuffleControllers()[:2]...)
-	var event revocation
-	method := chooseOne(j.random, "detach", "block")
-	j.expectWithin(checkConvergence, "a majority accepts a revocation", 15*time.Second, func() error {
-		event = j.revokeTarget(target, method)
-		return event.toError()
-	})
-	time.Sleep(2 * revocationBound)
-	j.finishRevocation(event)
-}
-
-// finishRevocation restores the controllers that have not heard of event, and records it.
-func (j *injector) finishRevocation(event revocation) {
-	event.Uninformed.Start = j.readClock()
-	j.waitForHealth()
-	event.Uninformed.End = j.readClock() + revocationBound
-	appendEvent(&j.recorder, &j.Revocations, event)
-}
 
 // runMaintenance moves the leader, rotates a signing key and drains routers, none of which may affect a client.
 func (j *injector) runMaintenance() {
@@ -189,11 +163,16 @@ func (j *injector) restartHosting(nodes []*node) {
 	j.expectWithin(checkHosting, "services return without quorum", 5*time.Second, j.checkDials)
 }
 
-// runLeaseExpiry keeps quorum away past both limits, if they are short. It blocks an identity, removes two transit routers and restarts a survivor.
+// runLeaseExpiry keeps quorum away past both limits, if they are short. It blocks a device and an admin, removes two transit routers and restarts a survivor.
 func (j *injector) runLeaseExpiry() {
 	target := j.openRevocationTarget()
+	adminName, _, adminEndpoints := j.enrollAdmin()
 	survivors, start := j.loseMajority()
-	block := j.revokeTarget(target, "block")
+	block := j.revokeIdentity(target.Name(), "block")
+	block.Bound = degradedRevocationBound
+	appendEvent(&j.recorder, &j.Revocations, block)
+	j.blockAtSurvivor(survivors[0], adminName)
+	j.probeRemovedAdmin(adminName, adminEndpoints)
 	time.Sleep(revocationBound)
 	j.recordInterval(&j.Serving, start)
 	j.restartHosting(j.selectRouters("edge"))
@@ -212,7 +191,6 @@ func (j *injector) runLeaseExpiry() {
 		time.Sleep(start + 2*j.Limit + time.Second - j.readClock())
 	}
 	j.recordOutage(start, survivors)
-	j.finishRevocation(block)
 }
 
 // runStaleMajority commits writes on three controllers only. It then starts one of them without those writes,

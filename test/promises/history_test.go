@@ -77,6 +77,8 @@ type dial struct {
 // stream is the client's end of an echo stream. Code is codeEOF, codeReset or codeCorrupt.
 type stream struct {
 	call
+	// IsFlow means that the counts are of datagrams, and that codeOK replaces codeEOF.
+	IsFlow              bool
 	ID                  uint64
 	Service             string
 	Ending              ending
@@ -99,7 +101,9 @@ type hostEvent struct {
 type revocation struct {
 	call
 	Method string
-	// Uninformed is the period in which a controller may run without having heard of a block.
+	// Bound is how long the identity's circuits may outlive the command.
+	Bound time.Duration
+	// Uninformed is the period in which a controller may count as current without having applied the revocation.
 	Uninformed interval
 }
 

@@ -34,6 +34,8 @@ const (
 	endingClose
 	endingClientAbort
 	endingHostAbort
+	// endingUnverified echoes any content.
+	endingUnverified
 )
 
 func encodeHeader(id uint64, end ending) []byte {
@@ -86,7 +88,11 @@ func serveConnections(listener net.Listener, record func(hostEvent)) {
 		if err != nil {
 			return
 		}
-		go serveConnection(connection, record)
+		if typed, isOverlay := connection.(*sdk.Conn); isOverlay && typed.Network() == "udp" {
+			go echoFlow(connection)
+		} else {
+			go serveConnection(connection, record)
+		}
 	}
 }
 
@@ -101,6 +107,11 @@ func serveConnection(connection net.Conn, record func(hostEvent)) {
 	if end == endingReply {
 		digest := sha256.Sum256(header)
 		_, _ = connection.Write(digest[:])
+		connection.Close()
+		return
+	}
+	if end == endingUnverified {
+		_, _ = io.Copy(connection, connection)
 		connection.Close()
 		return
 	}
@@ -129,7 +140,7 @@ func runHost(identityFile, eventPath string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := client.Listen(context.Background(), echoService)
+	listener, err := client.Listen(context.Background(), echoService, sdk.WithDatagrams())
 	if err != nil {
 		return err
 	}

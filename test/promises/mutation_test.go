@@ -48,9 +48,10 @@ func newValidHistory() *history {
 		Streams: []stream{
 			{call: call{interval: newInterval(1, 60), Client: "device-0", Code: codeEOF}, ID: 5, HalfClosed: true, SentCount: 9, ReceivedCount: 9, Stalls: []interval{newInterval(50, 53)}},
 			{call: call{interval: newInterval(1, 5.2), Client: "revoked-0", Code: codeReset}, ID: 6, SentCount: 9, ReceivedCount: 8},
+			{call: call{interval: newInterval(1, 45), Client: "device-0", Code: codeOK}, ID: 7, IsFlow: true, SentCount: 2000, ReceivedCount: 1999},
 		},
 		HostEvents:  []hostEvent{{1, codeOK, 0}, {5, codeOK, 0}, {5, codeEOF, 9}, {6, codeOK, 0}, {6, codeReset, 8}},
-		Revocations: []revocation{{call: newCall(5, "revoked-0", codeOK, 0)}},
+		Revocations: []revocation{{call: newCall(5, "revoked-0", codeOK, 0), Bound: revocationBound}},
 		Ownerships:  []ownership{{"circuit", "c2", 1}, {"circuit", "c1", 2}},
 		Faults:      []fault{{newInterval(10, 40), "c2", faultKill, roleController}, {newInterval(50, 56), "transit-1", faultKill, roleRouter}},
 		Outages:     []outage{{interval: newInterval(10, 40), Survivors: []string{"c1"}}},
@@ -58,7 +59,7 @@ func newValidHistory() *history {
 		Serving:     []interval{newInterval(10, 15)},
 		Repairs:     []interval{newInterval(50, 55)},
 	}
-	for _, check := range []string{checkHosting, checkRecovery, checkConvergence} {
+	for _, check := range []string{checkHosting, checkRecovery, checkConvergence, checkBlocks, checkRoles, checkStaff, checkRemovedAdmins} {
 		h.Expectations = append(h.Expectations, expectation{Check: check, Met: true})
 	}
 	return h
@@ -107,6 +108,21 @@ var mutations = []struct {
 	{"revocation", "stream stays open", func(h *history) { h.Streams[1].End += 2 * time.Second }},
 	{"revocation", "stream ends in EOF", func(h *history) { h.Streams[1].Code = codeEOF }},
 	{"revocation", "later dial connects", func(h *history) { h.Dials[3].Connected = true }},
+	{"revocation", "later early data reaches a host", func(h *history) { h.HostEvents[0].ID = 4 }},
+	{"revocation", "dial connects after the degraded bound", func(h *history) {
+		h.Revocations[0].Bound = degradedRevocationBound
+		h.Revocations[0].Uninformed = newInterval(5, 40)
+		h.Dials[3].interval = newInterval(16, 17)
+		h.Dials[3].Connected = true
+	}},
+	{checkBlocks, "block is lost", func(h *history) { h.Expectations[3].Met = false }},
+	{checkRoles, "forbidden call succeeds", func(h *history) { h.Expectations[4].Met = false }},
+	{checkRoles, "forbidden write applies", func(h *history) { h.FinalIdentities[forbiddenPrefix+"1"] = true }},
+	{checkStaff, "login needs no ID token", func(h *history) { h.Expectations[5].Met = false }},
+	{checkRemovedAdmins, "removed admin writes", func(h *history) { h.Expectations[6].Met = false }},
+	{"datagrams", "flow loses datagrams", func(h *history) { h.Streams[2].ReceivedCount = 1800 }},
+	{"stream content", "datagram is repeated", func(h *history) { h.Streams[2].Code = codeCorrupt }},
+	{"stream survival", "flow is reset without cause", func(h *history) { h.Streams[2].Code = codeReset }},
 	{"early data", "delivered twice", func(h *history) { h.HostEvents[1].ID = 1 }},
 	{"early data", "delivered after a definite failure", func(h *history) { h.HostEvents[1].ID = 2 }},
 	{"early data", "wrong reply", func(h *history) { h.Dials[0].Code = codeWrongReply }},

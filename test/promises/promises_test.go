@@ -1,5 +1,5 @@
 // Package promises checks docs/guarantees.md from outside. It runs the holdfast binary under load and seeded faults,
-// records what each client sends and receives, and verifies that record. It imports nothing from internal/.
+// records what each client sends and receives, and verifies that record. From internal/ it imports only a mock OIDC provider.
 package promises
 
 import (
@@ -21,6 +21,7 @@ var (
 	leaseLimit      = flag.Duration("limit", 0, "session_ttl and max_isolation; by default 10s for odd seeds and 10m for even ones")
 	writerCount     = flag.Int("writers", 2, "concurrent writers for each controller")
 	withPartitions  = flag.Bool("partitions", false, "relay the controllers' connections, and make half of the random episodes partitions")
+	uncachedRouters = flag.String("uncached", "edge-2", "routers whose name starts with this run with ticket_cache: off; \"edge\" is all, and \"none\" is none")
 	outputDirectory = flag.String("output", "", "absolute directory that keeps each seed's logs, data and history.json")
 )
 
@@ -70,14 +71,18 @@ func runSeed(t *testing.T, seed uint64) {
 		limit = []time.Duration{10 * time.Minute, 10 * time.Second}[seed%2]
 	}
 	c := startCluster(t, directory, limit)
+	c.disableTicketCache(c.selectRouters(*uncachedRouters)...)
 	if *withPartitions {
 		c.startRelays()
 	}
 	c.requireNoError(waitUntil(convergenceTimeout, c.checkHealth))
 	defer c.workers.Wait()
 	defer c.stopWorkload()
+	c.startRoleWorkload()
+	c.startStaffWorkload()
 	c.startControlWorkload(seed)
 	c.startTrafficWorkload(seed)
+	c.startDatagramWorkload(seed)
 
 	healthy := (&injector{c, rand.New(rand.NewPCG(seed, 0))}).runEpisodes()
 	c.stopWorkload()

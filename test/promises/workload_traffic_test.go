@@ -96,7 +96,20 @@ func (c *cluster) performDial(client *sdk.Client, service string) dial {
 
 func (c *cluster) performRandomStream(client, service string, connection net.Conn, random *rand.Rand) {
 	end := []ending{endingClose, endingClose, endingClose, endingClientAbort, endingHostAbort}[random.IntN(5)]
-	c.performStream(client, service, connection, end, time.Duration(1+random.IntN(25))*time.Second)
+	c.performStream(client, service, connection, end, drawStreamDuration(random))
+}
+
+func drawStreamDuration(random *rand.Rand) time.Duration {
+	return time.Duration(1+random.IntN(25)) * time.Second
+}
+
+// recordArrival adds the time since lastArrival to the stalls of event if it is long enough, and returns the present time.
+func (c *cluster) recordArrival(event *stream, lastArrival time.Duration) time.Duration {
+	gap := c.measureSince(lastArrival)
+	if gap.length() >= time.Second {
+		event.Stalls = append(event.Stalls, gap)
+	}
+	return gap.End
 }
 
 // performStream sends 100 kB/s (2 MB/s for every eighth ID) for duration or until the workload ends, verifies the echo, and ends the stream.
@@ -136,10 +149,7 @@ func (c *cluster) performStream(client, service string, connection net.Conn, end
 
 	lastArrival := event.Start
 	recordArrival := func([]byte, uint64) error {
-		if gap := c.measureSince(lastArrival); gap.length() >= time.Second {
-			event.Stalls = append(event.Stalls, gap)
-		}
-		lastArrival = c.readClock()
+		lastArrival = c.recordArrival(&event, lastArrival)
 		return nil
 	}
 	var err error
@@ -155,30 +165,4 @@ func (c *cluster) performStream(client, service string, connection net.Conn, end
 	<-sent
 	connection.Close()
 	appendEvent(&c.recorder, &c.Streams, event)
-}
-
-// openRevocationTarget returns a client that holds one stream and dials until the workload ends.
-func (c *cluster) openRevocationTarget() *sdk.Client {
-	target := c.openClient(fmt.Sprint("revoked-", c.lastID.Add(1)), "device")
-	var connection net.Conn
-	c.requireNoError(waitUntil(convergenceTimeout, func() error {
-		if connection = c.openConnection(target, echoService); connection == nil {
-			return fmt.Errorf("%s cannot dial", target.Name())
-		}
-		return nil
-	}))
-	c.workers.Go(func() { c.performStream(target.Name(), echoService, connection, endingClose, time.Hour) })
-	c.runPeriodically(300*time.Millisecond, func() { c.performDial(target, echoService) })
-	return target
-}
-
-// revokeTarget applies method, which is delete, detach or block.
-func (c *cluster) revokeTarget(target *sdk.Client, method string) revocation {
-	arguments := map[string][]string{
-		"delete": {"delete", "identity", target.Name()}, "detach": {"apply", "-f", "-"}, "block": {"block", target.Name()},
-	}[method]
-	return revocation{Method: method, call: c.performCall(target.Name(), "", func(context.Context) error {
-		_, err := c.runAsAdmin(formatIdentity(target.Name(), "none"), arguments...)
-		return err
-	})}
 }
