@@ -17,6 +17,9 @@ import (
 const (
 	// maxBeaconAge lets a login use the beacon of the last keepalive, and so take one round trip.
 	maxBeaconAge = protocol.DeviceKeepalive + protocol.KeepaliveGrace/2
+	// maxStaffRetryDelay bounds the backoff of a staff login. Routers end the circuits and binds
+	// of staff who have no session protocol.DeviceKeepalive after an outage.
+	maxStaffRetryDelay = protocol.DeviceKeepalive / 2
 	// degradedLeaseAge shows a lost quorum, because a healthy controller renews its lease every second.
 	degradedLeaseAge = 5 * time.Second
 )
@@ -234,6 +237,9 @@ func (m *Machine) finishLogin(now clock.Instant, reply *wirev1.LoginReply, err e
 	s.step = loginIdle
 	s.idToken = ""
 	s.retry.finish(m, now, err)
+	if err != nil && m.config.NeedsIDToken && !isDenial(err) {
+		s.retry.backgroundAt = max(s.retry.foregroundAt, min(s.retry.backgroundAt, now.Add(m.drawDuration(maxStaffRetryDelay, 0.5, 1))))
+	}
 	m.invalidate(now)
 	outcome := Login{Elapsed: m.config.Clock.Now().Sub(s.startedAt), Err: err}
 	if err == nil {

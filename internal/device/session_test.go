@@ -183,3 +183,22 @@ func TestDirectoryIsFetchedDaily(t *testing.T) {
 	}
 	n.expectWithin(maxDirectoryAge, "a controller is asked", func() bool { return device.fetchCount == 1 })
 }
+
+// Routers end the circuits of staff who have no session protocol.DeviceKeepalive after logins are possible again.
+func TestStaffLogInSoonAfterLongOutage(t *testing.T) {
+	for outage := 15 * time.Minute; outage < 16*time.Minute; outage += 7 * time.Second {
+		n := newTestNetwork(t, lan)
+		n.startHost()
+		device := n.newDevice(func(config *Config) { config.NeedsIDToken = true })
+		device.dial()
+		n.intercept = func(message *wirev1.DeviceMessage) *wirev1.EdgeMessage {
+			if message.GetLogin() == nil {
+				return nil
+			}
+			return newErrorMessage(apierror.LeaseExpired)
+		}
+		n.runFor(outage)
+		n.intercept = nil
+		n.expectWithin(protocol.DeviceKeepalive*3/4, "the device has a session", device.hasToken)
+	}
+}

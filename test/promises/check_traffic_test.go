@@ -76,7 +76,7 @@ func verifySingleOwner(h *history, v *verdict) {
 
 // listEstablishedStreams omits revoked streams, and those whose proxy never got a circuit.
 func (h *history) listEstablishedStreams() []stream {
-	return slices.DeleteFunc(slices.Clone(h.Streams), func(s stream) bool { return s.ReceivedCount == 0 || strings.HasPrefix(s.Client, revokedPrefix) })
+	return slices.DeleteFunc(slices.Clone(h.Streams), func(s stream) bool { return s.ReceivedCount == 0 || strings.Contains(s.Client, revokedPrefix) })
 }
 
 // isDisrupted reports whether s may have lost an endpoint.

@@ -57,12 +57,13 @@ type cluster struct {
 	recorder  `json:"-"`
 	t         *testing.T
 	directory string
-	// hosts includes the proxy.
+	// hosts includes the proxies.
 	hosts        []*node
 	admin        []endpoint
 	devices      []*sdk.Client
 	proxyAddress string
-	// proxyDatagramAddress is the proxy's UDP port for tunnelService.
+	// datagramProxy serves tunnelService at proxyDatagramAddress.
+	datagramProxy        *node
 	proxyDatagramAddress string
 	// The next three fields are set by the role and staff workloads.
 	helpdeskIdentity     string
@@ -126,7 +127,7 @@ func (c *cluster) startHosts() {
 	_, err = c.runAsAdmin(fmt.Sprintf("kind: Terminator\nname: direct\nservice: %s\nrouter: %s\ntarget: %s\n", routerService, hostingRouter, target.Addr()), "apply", "-f", "-")
 	c.requireNoError(err)
 
-	// The proxy gets loopback ports that were free a moment ago.
+	// The proxies get loopback ports that were free a moment ago.
 	reservation, err := net.Listen("tcp", "127.0.0.1:0")
 	c.requireNoError(err)
 	c.proxyAddress = reservation.Addr().String()
@@ -136,8 +137,9 @@ func (c *cluster) startHosts() {
 	identityFile := c.enroll("proxy", "device")
 	reservation.Close()
 	datagramReservation.Close()
-	c.hosts = append(c.hosts, c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress,
-		"--service", tunnelService, "--listen", "udp://"+c.proxyDatagramAddress))
+	c.hosts = append(c.hosts, c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress))
+	c.datagramProxy = c.startProcess("udp-proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", "udp://"+c.proxyDatagramAddress)
+	c.hosts = append(c.hosts, c.datagramProxy)
 }
 
 func (c *cluster) startProcess(name string, command ...string) *node {

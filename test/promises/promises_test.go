@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -89,6 +90,8 @@ func runSeed(t *testing.T, seed uint64) {
 	c.workers.Wait()
 	if healthy {
 		c.settleWrites()
+		// A UDP client cannot close its flow, so the proxy would keep it until its idle timeout.
+		c.datagramProxy.terminate(syscall.SIGTERM)
 		c.expectWithin(checkConvergence, "no controller holds a closed circuit", convergenceTimeout, c.checkNoCircuits)
 	}
 	c.loadHostEvents()

@@ -200,3 +200,21 @@ func TestOpenThatRacesListenersCloseMovesOn(t *testing.T) {
 	s.replaceListener()
 	s.expectRequest(time.Second)
 }
+
+// Both routes of the open fail before the first audit, and no controller is left to tell the host another.
+func TestHostSpeaksFirstOnReplacedRouteWithNoController(t *testing.T) {
+	for first := 5; first <= 7; first++ {
+		for second := 5; second <= 7; second++ {
+			if first == second {
+				continue
+			}
+			s := newScript(t)
+			opened := s.openStream(idlePattern)
+			s.findRouter(first).crash(stateExited)
+			s.runFor(4 * time.Second)
+			s.crashControllers()
+			s.findRouter(second).crash(stateSilent)
+			s.expectDelivery(opened.hosts[0], 2*time.Second)
+		}
+	}
+}

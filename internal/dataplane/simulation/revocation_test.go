@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -222,4 +223,70 @@ func TestBlockWithoutQuorumClosesCircuits(t *testing.T) {
 	s.expectReset(healthyRevocationBound, opened.client, opened.hosts[0])
 	s.crashControllers()
 	s.expectRefusal(apierror.PermissionDenied)
+}
+
+// The ingress has the session and the ticket in its cache, and no egress has seen the client dial alpha.
+func TestEgressRefusesFirstOpenOfRevokedAccess(t *testing.T) {
+	for name, selectPermission := range map[string]func(*script) permission{
+		"dial":   (*script).getDialPermission,
+		"router": func(s *script) permission { return permission{apiv1.Action_ACTION_USE_ROUTER, s.client, "router-1"} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.addDevice("beta", 3, 4) })
+			s.client.dial("beta", requestPattern)
+			s.runFor(time.Second)
+			s.cut(s.listRouters(1, 2), s.listProcesses(isController), false)
+			s.revoke(selectPermission(s))
+			s.runFor(revocationBound)
+			s.expectRefusal(nil)
+		})
+	}
+}
+
+// A router may hear that a block has committed before it has checked the session and the tickets that it cached earlier.
+func TestBlockLeavesNoGapWhenItCommits(t *testing.T) {
+	for name, selectBlocked := range map[string]func(*script) *device{
+		"client": func(s *script) *device { return s.client },
+		"host":   func(s *script) *device { return s.host },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for delay := time.Duration(0); delay < protocol.HeartbeatInterval; delay += 100 * time.Millisecond {
+				s := newScript(t)
+				s.expectRequest(time.Second)
+				s.runFor(delay)
+				blocked, pool := selectBlocked(s), s.findRouter(1).node.Pool
+				s.block(blocked, s.controllers[0])
+				s.waitUntil("the ingress enforces the block", time.Second, func() bool { return pool.IsBlocked(blocked.id) })
+				openedCount := s.counts["opened circuits"]
+				// Other writes make the router offer the block at each heartbeat.
+				for range 100 {
+					s.commit(store.Put(s.findRouter(5).newObject(false)))
+					s.client.dial("alpha", requestPattern)
+					s.runFor(20 * time.Millisecond)
+				}
+				if count := s.counts["opened circuits"] - openedCount; count > 0 || pool.IsBlocked(blocked.id) {
+					t.Errorf("delay=%s: the ingress opened %d circuits, expected none and a committed block", delay, count)
+				}
+			}
+		})
+	}
+}
+
+func TestLiftedBlockDeniesNothingInLaterOutage(t *testing.T) {
+	s := newScript(t, func(s *script) { s.addDevice("beta", 3, 4) })
+	blocked := s.openStream(idlePattern)
+	heal := s.controllers[0].isolate()
+	s.controllers[1].isolate()
+	s.runFor(5 * time.Second)
+	s.block(s.client, s.controllers[0])
+	s.expectReset(healthyRevocationBound, blocked.client, blocked.hosts[0])
+	heal()
+	s.runFor(3 * time.Second)
+	s.grant(permission{holder: s.client})
+	s.runFor(time.Second)
+	allowed := s.client.dial("beta", requestPattern)
+	s.waitUntil("the other service answers", 2*time.Second, func() bool { return allowed.client.hasReadEOF })
+	s.crashControllers()
+	s.runFor(6 * time.Second)
+	s.expectRequest(time.Second)
 }

@@ -92,6 +92,7 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 			if pending.isEnforced {
 				if p.blockCounts[identity]--; p.blockCounts[identity] == 0 {
 					delete(p.blockCounts, identity)
+					p.handler.HandleBlockEnd(now, identity, verdict.Index)
 				}
 			}
 		case judge.isYoungerThan(currentAge):

@@ -37,6 +37,9 @@ type Handler interface {
 	HandleRevoke(now clock.Instant, sender ids.Controller, command *wirev1.Revoke)
 	// HandleBlock is called when IsBlocked becomes true for identity.
 	HandleBlock(now clock.Instant, identity ids.Identity)
+	// HandleBlockEnd is called when IsBlocked becomes false for identity. State at index has
+	// committed, lifted or refused its blocks, so no earlier answer about identity may be used.
+	HandleBlockEnd(now clock.Instant, identity ids.Identity, index uint64)
 	// HandleRemoval is called when IsRemoved becomes true.
 	HandleRemoval(now clock.Instant)
 	NewHeartbeat() *wirev1.Heartbeat

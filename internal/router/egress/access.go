@@ -206,7 +206,7 @@ func (e *Egress) settleWithoutVerdict(now clock.Instant, entry *access) {
 
 func (e *Egress) applyDenial(now clock.Instant, entry *access, coveredIndex, checkedIndex uint64, isRouterForbidden bool) {
 	entry.checkedIndex = checkedIndex
-	reason := apierror.ToProto(apierror.New(apierror.PermissionDenied, "access was revoked").WithIndex(coveredIndex))
+	reason := newRevokedError(coveredIndex)
 	switch {
 	case entry.identity == 0 && isRouterForbidden:
 		e.withdrawTerminator(now, entry.terminator, newRouterForbiddenError(coveredIndex))

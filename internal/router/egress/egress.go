@@ -57,6 +57,7 @@ type Egress struct {
 	// heldSize is the bytes of all frames that wait for a check.
 	heldSize int
 	checks   *controllers.Batcher[*access]
+	history  revocationHistory
 
 	// header and scratch are reused so that a frame costs no allocation.
 	header  protocol.Header
@@ -91,6 +92,7 @@ func (e *Egress) HandleConfig() { clear(e.passKeys) }
 
 // HandleChanges checks again whatever changes names, and tells the hosts what concerns them.
 func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
+	e.history.record(changes)
 	if len(changes.LostRouters) > 0 {
 		message := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_LostRouters{LostRouters: &wirev1.LostRouters{Routers: changes.LostRouters}}}
 		for _, host := range e.hosts.Values() {
@@ -142,6 +144,19 @@ func (e *Egress) HandleBlock(now clock.Instant, identity ids.Identity) {
 	}
 }
 
+// HandleBlockEnd leaves the accesses of identity to committed state, which settled its last pending block at index.
+func (e *Egress) HandleBlockEnd(now clock.Instant, identity ids.Identity, index uint64) {
+	e.history.record(&wirev1.Changes{RevocationIndex: index, Identities: []uint32{uint32(identity)}})
+	if e.accessCounts[identity] == 0 {
+		return
+	}
+	for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.identity == identity && entry.denial != nil }) {
+		entry.denial = newRevokedError(index)
+		entry.checkedIndex = max(entry.checkedIndex, index)
+		e.checks.Add(entry, now)
+	}
+}
+
 // HandleRemoval withdraws every terminator, after the cluster has removed this router.
 func (e *Egress) HandleRemoval(now clock.Instant) {
 	for _, bound := range e.terminators.CloneValues() {
@@ -152,6 +167,10 @@ func (e *Egress) HandleRemoval(now clock.Instant) {
 // newBlockedError has the greatest index, since a pending block overrides every grant.
 func newBlockedError(identity ids.Identity) *apiv1.Error {
 	return apierror.ToProto(apierror.New(apierror.PermissionDenied, "identity_id=%d is blocked", identity).WithIndex(math.MaxUint64))
+}
+
+func newRevokedError(index uint64) *apiv1.Error {
+	return apierror.ToProto(apierror.New(apierror.PermissionDenied, "access was revoked").WithIndex(index))
 }
 
 func newRouterForbiddenError(index uint64) *apiv1.Error {

@@ -55,7 +55,8 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 		if entry = e.addAccess(now, bound, key); entry == nil {
 			return false
 		}
-		needsCheck = header.Kind != protocol.KindOpen && !e.hasValidPass(bound, header)
+		lacksPass := header.Kind != protocol.KindOpen && !e.hasValidPass(bound, header)
+		needsCheck = lacksPass || e.history.isOutdated(entry, header.Index)
 	}
 	entry.path = header.Path
 	entry.incarnation = header.Incarnation

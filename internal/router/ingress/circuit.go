@@ -49,6 +49,10 @@ func (t *Ingress) addCircuit(now clock.Instant, client *Client, target *listener
 	client.shared.channelCounts[client.keyPrefix]++
 	target.circuitCount++
 	target.service.circuitCount++
+	if !client.session.timer.IsScheduled() {
+		// The session expired while a controller's answer was in flight.
+		t.Timers.Schedule(&client.session.timer, now)
+	}
 	t.observe(EventDialAccepted, added)
 	t.queueReport(now, added)
 	return added

@@ -4,6 +4,7 @@
 package ingress
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -129,6 +130,25 @@ func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
 	for _, blocked := range t.circuits.Select(func(c *circuit) bool { return c.client.identity == identity || c.listener.host == identity }) {
 		t.abortCircuit(now, blocked, newBlockedError(identity))
+	}
+}
+
+// HandleBlockEnd stops using the cached answers about identity, which only its pending block overrode.
+func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
+	if shared := t.clientsByIdentity[identity]; shared != nil {
+		for _, client := range shared.clients {
+			client.session.denials = nil
+			t.distrustSession(now, client)
+		}
+	}
+	for _, cached := range t.services.Values() {
+		for _, listed := range cached.listeners {
+			if listed.host == identity {
+				t.unlistListener(now, listed)
+				t.ticketRefreshes.Add(cached, now)
+			}
+		}
+		cached.listeners = slices.DeleteFunc(cached.listeners, func(listed *listener) bool { return !listed.isListed })
 	}
 }
 

@@ -56,7 +56,7 @@ type listener struct {
 }
 
 // storeListener returns nil for an entry that is invalid.
-func (t *Ingress) storeListener(owner *service, listed *wirev1.TicketListener) *listener {
+func (t *Ingress) storeListener(now clock.Instant, owner *service, listed *wirev1.TicketListener) *listener {
 	stored := t.listeners[ids.Binding(listed.Binding)]
 	if len(listed.Egresses) == 0 || stored != nil && stored.service.id != owner.id {
 		return nil
@@ -75,10 +75,11 @@ func (t *Ingress) storeListener(owner *service, listed *wirev1.TicketListener) *
 		stored.passes[index] = egress.Pass
 	}
 	if previous := stored.routes; previous == nil || previous.key != key {
-		stored.routes = t.acquireRoutes(key)
+		stored.routes = t.acquireRoutes(key, stored)
 		stored.absentSince = [2]clock.Instant{}
 		if previous != nil {
-			t.releaseRoutes(previous)
+			t.releaseRoutes(previous, stored)
+			t.announceRoutes(now, stored)
 		}
 	}
 	stored.service = owner
@@ -103,7 +104,7 @@ func (t *Ingress) unlistListener(now clock.Instant, removed *listener) {
 func (t *Ingress) deleteListenerIfUnused(target *listener) {
 	if !target.isListed && target.circuitCount == 0 && target.inquiry == nil && t.listeners[target.binding] == target {
 		delete(t.listeners, target.binding)
-		t.releaseRoutes(target.routes)
+		t.releaseRoutes(target.routes, target)
 	}
 }
 

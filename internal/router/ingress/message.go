@@ -163,12 +163,23 @@ func (t *Ingress) answerAudit(now clock.Instant, source *listener, path protocol
 		return reply
 	}
 	t.recordArrival(now, source, path)
-	for _, current := range source.routes.routes {
+	reply.Routes = source.routes.encodeRoutes()
+	return reply
+}
+
+// announceRoutes tells a listener with circuits of new routes. Otherwise a host whose
+// streams are idle would learn them only from a controller, or from an audit on an old route.
+func (t *Ingress) announceRoutes(now clock.Instant, target *listener) {
+	if target.circuitCount == 0 {
+		return
+	}
+	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_AuditReply{AuditReply: &wirev1.AuditReply{Routes: target.routes.encodeRoutes()}}}
+	for _, current := range target.routes.routes {
 		if current.path.Len() > 0 {
-			reply.Routes = append(reply.Routes, &wirev1.Route{Routers: current.path.IDs(), RoundTripUs: uint32(current.roundTrip.Microseconds())})
+			t.header = protocol.Header{Path: current.path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Binding: target.binding}
+			t.links.SendMessage(now, protocol.FlagBackground, &t.header, message)
 		}
 	}
-	return reply
 }
 
 func (t *Ingress) handleClosed(now clock.Instant, source *listener, closed *wirev1.Closed) {
@@ -216,8 +227,7 @@ func (t *Ingress) handleDenied(now clock.Instant, source *listener, denied *wire
 
 // distrustCache makes the client's next open of the circuit's service ask a controller.
 func (t *Ingress) distrustCache(now clock.Instant, refused *circuit) {
-	refused.client.session.confirmedUntilMs = 0
-	t.sessionChecks.Add(refused.client, now.Add(protocol.ReportInterval))
+	t.distrustSession(now, refused.client)
 	t.refreshTicket(now, refused.listener)
 }
 

@@ -43,8 +43,8 @@ func (r *route) isUsable(now clock.Instant) bool { return r.path.Len() > 0 && no
 type routeEntry struct {
 	key    routeKey
 	routes [2]route
-	// userCount is the number of listeners that refer to the entry.
-	userCount int
+	// users holds the listeners that refer to the entry.
+	users ordered.Map[*listener, *listener]
 	// timer judges a suspected route.
 	timer clock.Timer
 	// requestedAt is when a replacement was last asked for.
@@ -53,6 +53,15 @@ type routeEntry struct {
 
 func (e *routeEntry) findLongestRoundTrip() time.Duration {
 	return max(e.routes[0].roundTrip, e.routes[1].roundTrip)
+}
+
+func (e *routeEntry) encodeRoutes() (encoded []*wirev1.Route) {
+	for _, current := range e.routes {
+		if current.path.Len() > 0 {
+			encoded = append(encoded, &wirev1.Route{Routers: current.path.IDs(), RoundTripUs: uint32(current.roundTrip.Microseconds())})
+		}
+	}
+	return encoded
 }
 
 // findPath returns the index of the route with path, or -1.
@@ -89,19 +98,19 @@ func (e *routeEntry) sharesTransit() bool {
 	return false
 }
 
-func (t *Ingress) acquireRoutes(key routeKey) *routeEntry {
+func (t *Ingress) acquireRoutes(key routeKey, user *listener) *routeEntry {
 	entry := t.routeEntries.Get(key)
 	if entry == nil {
 		entry = &routeEntry{key: key, requestedAt: -clock.Instant(downTime)}
 		entry.timer.Fire = func(now clock.Instant) { t.judgeSuspects(now, entry) }
 		t.routeEntries.Set(key, entry)
 	}
-	entry.userCount++
+	entry.users.Set(user, user)
 	return entry
 }
 
-func (t *Ingress) releaseRoutes(entry *routeEntry) {
-	if entry.userCount--; entry.userCount == 0 {
+func (t *Ingress) releaseRoutes(entry *routeEntry, user *listener) {
+	if entry.users.Delete(user); entry.users.Len() == 0 {
 		t.routeEntries.Delete(entry.key)
 		t.routeRefreshes.Remove(entry)
 		t.Timers.Cancel(&entry.timer)
@@ -137,6 +146,9 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond})
 		}
 	}
+	if len(added) == 0 {
+		return
+	}
 	// Failed routes are replaced first. One that the controller omits stays if nothing
 	// replaces it: that controller may see less of the network than this router reaches.
 	for _, wantsFailed := range []bool{true, false} {
@@ -148,12 +160,15 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 			}
 		}
 	}
+	for _, user := range entry.users.Values() {
+		t.announceRoutes(now, user)
+	}
 }
 
 func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize: maxRouteBatchSize,
-		IsLive:  func(entry *routeEntry) bool { return entry.userCount > 0 },
+		IsLive:  func(entry *routeEntry) bool { return entry.users.Len() > 0 },
 		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
 			request := &wirev1.RouteRequest{AvoidLinks: t.avoidedHops.CloneValues(), AvoidRouters: t.avoidedRouters.CloneValues()}
 			for _, entry := range entries {

@@ -42,7 +42,7 @@ type session struct {
 	denials map[ids.Binding]*apiv1.Error
 	// isRequired says that the identity is staff.
 	isRequired bool
-	// timer enforces the session's expiry on open circuits.
+	// timer enforces the session's expiry on open circuits. It is scheduled while the client has any.
 	timer clock.Timer
 	// resolvedService was granted by a controller at resolvedAt, and no open has used that yet.
 	resolvedService ids.Service
@@ -112,7 +112,7 @@ func (t *Ingress) storeConfirmation(now clock.Instant, client *Client, index uin
 	if confirmation.SessionExpiryMs > session.expiryMs {
 		session.expiryMs = confirmation.SessionExpiryMs
 		session.hasNewToken = false
-		t.Timers.Schedule(&session.timer, now.Add(time.Duration(session.expiryMs-t.pool.ClusterTimeMs())*time.Millisecond))
+		t.Timers.Schedule(&session.timer, now.Add(t.measureRemainingLifetime(session)))
 	}
 	if index != session.index {
 		session.extraServices = nil
@@ -217,11 +217,26 @@ func (t *Ingress) recheckSessions(now clock.Instant, changes *wirev1.Changes) {
 	}
 }
 
+// distrustSession makes the client's next open ask a controller.
+func (t *Ingress) distrustSession(now clock.Instant, client *Client) {
+	client.session.confirmedUntilMs = 0
+	t.sessionChecks.Add(client, now.Add(protocol.ReportInterval))
+}
+
+// measureRemainingLifetime returns the time until the session expires, or until the next status if cluster time is unknown.
+func (t *Ingress) measureRemainingLifetime(session *session) time.Duration {
+	nowMs := t.pool.ClusterTimeMs()
+	if nowMs == 0 {
+		return protocol.StatusInterval
+	}
+	return time.Duration(session.expiryMs-nowMs) * time.Millisecond
+}
+
 // enforceSessionExpiry is the session's timer. It repeats while the session is
 // expired, since a service's setting and the controllers' leases may change.
 func (t *Ingress) enforceSessionExpiry(now clock.Instant, client *Client) {
 	session := &client.session
-	if remaining := time.Duration(session.expiryMs-t.pool.ClusterTimeMs()) * time.Millisecond; remaining > 0 {
+	if remaining := t.measureRemainingLifetime(session); remaining > 0 {
 		t.Timers.Schedule(&session.timer, now.Add(remaining))
 		return
 	}

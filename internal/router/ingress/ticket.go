@@ -115,7 +115,7 @@ func (t *Ingress) storeTicket(now clock.Instant, index uint64, ticket *wirev1.Ti
 	previous := cached.listeners
 	cached.listeners = make([]*listener, 0, len(ticket.Listeners))
 	for _, listed := range ticket.Listeners {
-		if stored := t.storeListener(cached, listed); stored != nil {
+		if stored := t.storeListener(now, cached, listed); stored != nil {
 			cached.listeners = append(cached.listeners, stored)
 		}
 	}

@@ -136,6 +136,11 @@ func (h handler) HandleBlock(now clock.Instant, identity ids.Identity) {
 	h.Egress.HandleBlock(now, identity)
 }
 
+func (h handler) HandleBlockEnd(now clock.Instant, identity ids.Identity, index uint64) {
+	h.Ingress.HandleBlockEnd(now, identity)
+	h.Egress.HandleBlockEnd(now, identity, index)
+}
+
 func (h handler) HandleRemoval(now clock.Instant) {
 	h.Egress.HandleRemoval(now)
 	h.Ingress.HandleRemoval()

@@ -161,6 +161,7 @@ type CircuitMessage_Audit struct {
 }
 
 type CircuitMessage_AuditReply struct {
+	// From an ingress. It also sends one with no request_id when it replaces a route.
 	AuditReply *AuditReply `protobuf:"bytes,3,opt,name=audit_reply,json=auditReply,proto3,oneof"`
 }
 

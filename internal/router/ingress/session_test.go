@@ -1,0 +1,100 @@
+package ingress
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/link"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// fixture is an Ingress with one client and one controller, both of which ignore what it sends.
+type fixture struct {
+	protocol.Conn
+	controllers.Handler
+	clock.System
+	ingress *Ingress
+	client  *Client
+	now     clock.Instant
+}
+
+func (f *fixture) Now() clock.Instant                                        { return f.now }
+func (f *fixture) LastReceived() clock.Instant                               { return f.now }
+func (*fixture) SendMessage(protocol.Flow, protocol.Flags, protocol.Message) {}
+func (*fixture) DropFlow(protocol.Flow)                                      {}
+func (*fixture) ReportPresence(clock.Instant, *controllers.Session)          {}
+func (*fixture) HandleAvailability(clock.Instant)                            {}
+func (*fixture) NewHeartbeat() *wirev1.Heartbeat                             { return &wirev1.Heartbeat{} }
+
+func newFixture(t *testing.T) *fixture {
+	state, err := controllers.LoadStateStore("", &pki.Credentials{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{now: 1}
+	environment := &machine.Environment{Self: 1, Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
+	pool := controllers.NewPool(f.now, environment, controllers.Options{Clock: f, State: state, Handler: f})
+	f.ingress = New(f.now, environment, Options{Pool: pool, Links: link.NewTable(environment, nil)})
+	f.client = f.ingress.Attach(f, &wirev1.Device{IdentityId: 1}, "", func(clock.Instant) *apiv1.Error { return nil })
+	return f
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	timers, end := &f.ingress.Timers, f.now.Add(duration)
+	for ; timers.Deadline() <= end; timers.Advance(f.now) {
+		f.now = max(f.now, timers.Deadline())
+	}
+	f.now = end
+}
+
+func (f *fixture) announceTime(t *testing.T, timeMs int64) {
+	session, err := f.ingress.pool.Add(f.now, 1, nil, f)
+	if err == nil {
+		status := &wirev1.Status{Ready: true, Beacon: &wirev1.Beacon{TimeMs: timeMs}}
+		err = f.ingress.pool.Receive(f.now, session, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// openFlaggedCircuit does what a controller's answer to a dial does, for a service with close_on_session_expiry.
+func (f *fixture) openFlaggedCircuit(sessionExpiryMs int64) {
+	listed := &wirev1.TicketListener{Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
+	f.ingress.storeTicket(f.now, 1, &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}, nil)
+	f.ingress.storeConfirmation(f.now, f.client, 1, &wirev1.Confirmation{SessionExpiryMs: sessionExpiryMs})
+	f.ingress.addCircuit(f.now, f.client, f.ingress.listeners[1], 1)
+}
+
+func TestSessionExpiryClosesEveryFlaggedCircuit(t *testing.T) {
+	const startMs, expiryMs = 1_800_000_000_000, 1_800_000_001_000
+	for name, arrange := range map[string]func(*testing.T, *fixture){
+		"the dial is answered after the expiry": func(t *testing.T, f *fixture) {
+			f.announceTime(t, startMs)
+			f.ingress.storeConfirmation(f.now, f.client, 1, &wirev1.Confirmation{SessionExpiryMs: expiryMs})
+			f.runFor(1100 * time.Millisecond)
+			f.openFlaggedCircuit(expiryMs)
+		},
+		"the dial is answered before the first beacon": func(t *testing.T, f *fixture) {
+			f.openFlaggedCircuit(expiryMs)
+			f.announceTime(t, startMs)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			arrange(t, f)
+			f.runFor(2 * time.Second)
+			if count := f.ingress.Stats().CircuitCount; count != 0 {
+				t.Errorf("circuit_count=%d after the session expired, expected 0", count)
+			}
+		})
+	}
+}
