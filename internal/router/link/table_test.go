@@ -1,0 +1,123 @@
+package link
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// neighbor records the routed frames that it is sent, and answers probes unless it is silent.
+type neighbor struct {
+	protocol.Conn
+	owner      *fixture
+	link       *Link
+	kinds      []protocol.Kind
+	receivedAt clock.Instant
+	isSilent   bool
+	isClosed   bool
+}
+
+func (n *neighbor) LastReceived() clock.Instant { return n.receivedAt }
+func (n *neighbor) Close()                      { n.isClosed = true }
+
+func (n *neighbor) Send(_ protocol.Flow, frameType protocol.FrameType, _ protocol.Flags, frame, body []byte) {
+	if frameType == protocol.FrameRouted {
+		var header protocol.Header
+		_, _ = header.Parse(slices.Concat(frame, body))
+		n.kinds = append(n.kinds, header.Kind)
+	} else if !n.isSilent {
+		answer := slices.Concat(make([]byte, 16), frame[8:16])
+		n.owner.Timers.Schedule(&clock.Timer{Fire: func(now clock.Instant) {
+			n.receivedAt = now
+			n.owner.Receive(now, n.link, protocol.FrameHeartbeat, 0, answer)
+		}}, n.owner.now.Add(time.Millisecond))
+	}
+}
+
+// fixture is router 2. It has links to the edge routers 1 and 3, and to the transit router 4.
+type fixture struct {
+	*Table
+	now            clock.Instant
+	neighbors      map[uint32]*neighbor
+	deliveredCount int
+}
+
+func (f *fixture) HandleFrame(clock.Instant, protocol.Flags, *protocol.Header, []byte) {
+	f.deliveredCount++
+}
+func (*fixture) HandleLinkState(clock.Instant, *wirev1.LinkState) {}
+
+func newFixture(t *testing.T, isTransit bool) *fixture {
+	f := &fixture{now: 1, neighbors: map[uint32]*neighbor{}}
+	f.Table = NewTable(&machine.Environment{Self: 2, Logger: slog.New(slog.DiscardHandler)}, f)
+	config := &wirev1.RouterConfig{Transit: isTransit, Peers: []*wirev1.LinkPeer{{Id: 1}, {Id: 3}, {Id: 4, Transit: true}}}
+	f.Configure(f.now, config)
+	for _, peer := range config.Peers {
+		added := &neighbor{owner: f}
+		var err error
+		if added.link, err = f.Add(f.now, ids.Router(peer.Id), nil, added); err != nil {
+			t.Fatal(err)
+		}
+		f.neighbors[peer.Id] = added
+	}
+	f.runFor(time.Second)
+	return f
+}
+
+func (f *fixture) runFor(duration time.Duration) {
+	for end := f.now.Add(duration); f.Timers.Deadline() <= end; f.Timers.Advance(f.now) {
+		f.now = max(f.now, f.Timers.Deadline())
+	}
+}
+
+func TestForwardingFollowsThePathAndTheRoles(t *testing.T) {
+	type outcome struct{ isForwarded, isDelivered, isReported, isClosed bool }
+	for _, testCase := range []struct {
+		name      string
+		isTransit bool
+		sender    uint32
+		path      []uint32
+		expected  outcome
+	}{
+		{"transit router forwards", true, 1, []uint32{1, 2, 3}, outcome{isForwarded: true}},
+		{"last router delivers", false, 4, []uint32{1, 4, 2}, outcome{isDelivered: true}},
+		{"edge router does not forward", false, 1, []uint32{1, 2, 3}, outcome{isReported: true}},
+		{"missing link is reported", true, 1, []uint32{1, 2, 9}, outcome{isReported: true}},
+		{"wrong previous hop closes the link", true, 1, []uint32{4, 2, 3}, outcome{isClosed: true}},
+		{"path without this router closes the link", true, 1, []uint32{1, 3}, outcome{isClosed: true}},
+		{"edge router cannot name another source", true, 1, []uint32{9, 1, 2, 3}, outcome{}},
+	} {
+		f := newFixture(t, testCase.isTransit)
+		path, err := protocol.NewPath(testCase.path...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		header, sender := protocol.Header{Path: path, Kind: protocol.KindMessage}, f.neighbors[testCase.sender]
+		f.Receive(f.now, sender.link, protocol.FrameRouted, 0, header.Append(nil))
+		actual := outcome{len(f.neighbors[3].kinds) > 0, f.deliveredCount > 0, slices.Contains(sender.kinds, protocol.KindUnreachable), sender.isClosed}
+		if actual != testCase.expected {
+			t.Errorf("%s: outcome=%+v, expected %+v", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestSilentPeerIsMarkedDownAndThenClosed(t *testing.T) {
+	f := newFixture(t, true)
+	silent := f.neighbors[4]
+	silent.isSilent = true
+	f.runFor(1500 * time.Millisecond)
+	if silent.link.isUp || silent.isClosed || len(f.ListUp()) != 2 {
+		t.Errorf("up=%v is_closed=%t, expected only the silent link to be down, and open", f.ListUp(), silent.isClosed)
+	}
+	f.runFor(2 * protocol.CloseTimeout)
+	if !silent.isClosed || len(f.ListUp()) != 2 {
+		t.Errorf("up=%v is_closed=%t, expected only the silent link to be closed", f.ListUp(), silent.isClosed)
+	}
+}
