@@ -71,4 +71,5 @@ windows:
   - {name: dials_stopped, from: 20m30s, until: 23m}
   - {name: after_return, from: 23m, until: 25m}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P4, P5]

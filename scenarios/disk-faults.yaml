@@ -82,4 +82,5 @@ windows:
   - {name: lost_disks, from: 40s, until: 70s}
   - {name: bad_disks, from: 70s, until: 105s}
 
+keeps_endpoints: true
 require: [P1, P2, P5]

@@ -59,4 +59,5 @@ windows:
   - {name: hosting_crashes, from: 40s, until: 62s}
   - {name: clock_steps, from: 62s, until: 75s}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P5, F1, F3]

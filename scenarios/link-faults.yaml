@@ -66,4 +66,5 @@ windows:
   - {name: lossy, from: 50s, until: 62s}
   - {name: detour, from: 62s, until: 76s}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P5]

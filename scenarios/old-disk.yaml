@@ -56,4 +56,5 @@ faults:
     disk: backup
     narration: The third returns with the disk that it had at 3 s. It must not complete a majority.
 
+keeps_endpoints: true
 require: [P1, P2, P5]

@@ -56,4 +56,5 @@ windows:
   - {name: after_fire, from: 10s, until: 55s, warm_goal: 400ms}
   - {name: after_return, from: 55s, until: 80s, warm_goal: 400ms}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P5]

@@ -74,4 +74,5 @@ windows:
   - {name: dials_stopped, from: 35s, until: 50s}
   - {name: after_return, from: 50s, until: 70s}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P4, P5]

@@ -54,4 +54,5 @@ faults:
 windows:
   - {name: one_survivor, from: 4s, until: 28s}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P5, F1, F2]

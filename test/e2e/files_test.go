@@ -103,7 +103,7 @@ func TestUnitsRestartAfterEveryExit(t *testing.T) {
 		text := string(content)
 		// systemd refuses Restart=always in a oneshot unit, whose timer starts it again instead.
 		timer, _ := os.ReadFile(strings.TrimSuffix(unit, ".service") + ".timer")
-		isRepeated := strings.Contains(text, "\nRestart=always\n") || strings.Contains(string(timer), "\nOnUnitInactiveSec=")
+		isRepeated := strings.Contains(text, "\nRestart=always\n") || strings.Contains(text, "\nType=oneshot\n") && strings.Contains(string(timer), "\nOnUnitInactiveSec=")
 		if strings.Contains(text, "RestartPreventExitStatus") || !isRepeated || !strings.Contains(text, " time-sync.target") {
 			t.Errorf("%s: expected Restart=always or a timer, no RestartPreventExitStatus, and time-sync.target", unit)
 		}

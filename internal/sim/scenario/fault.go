@@ -177,6 +177,11 @@ func (s *Scenario) ListPossibleFaults() []Fault {
 	return slices.Concat(s.Faults, s.RandomFaults.Choices)
 }
 
+// RemovesEndpoints reports whether the scenario is meant to make connects ineligible.
+func (s *Scenario) RemovesEndpoints() bool {
+	return !s.KeepsEndpoints && slices.ContainsFunc(s.ListPossibleFaults(), func(fault Fault) bool { return fault.RemovesEndpoints() })
+}
+
 // RemovesEndpoints reports whether f is meant to leave some device no path to
 // some host. A fault that only tests redundancy does so by accident, if at all.
 func (f *Fault) RemovesEndpoints() bool {

@@ -26,6 +26,8 @@ type Scenario struct {
 	Faults       []Fault       `yaml:"faults"`
 	RandomFaults *RandomFaults `yaml:"random_faults"`
 	Windows      []Window      `yaml:"windows"`
+	// KeepsEndpoints keeps the limit on ineligible connects, although a fault could remove endpoints.
+	KeepsEndpoints bool `yaml:"keeps_endpoints"`
 	// Require names the checks that must run for the run to succeed.
 	Require []string `yaml:"require"`
 }

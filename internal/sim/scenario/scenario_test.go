@@ -3,6 +3,8 @@ package scenario
 import (
 	"math"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,5 +103,23 @@ func TestReferenceRemovesNoEndpoint(t *testing.T) {
 	}
 	if regionLoss := (Fault{Action: PowerOff, Target: Target{Regions: []string{"east"}}}); !regionLoss.RemovesEndpoints() {
 		t.Error("the loss of a region is expected to remove endpoints")
+	}
+}
+
+func TestOnlyScenariosOfLostEndpointsLiftTheLimitOnIneligibleConnects(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
+	var lifted []string
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		source, err := Parse(content)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if source.RemovesEndpoints() {
+			lifted = append(lifted, source.Name)
+		}
+	}
+	if expected := []string{"host-loss", "site-cut-off", "site-outages", "split-controllers"}; !slices.Equal(lifted, expected) {
+		t.Errorf("scenarios=%q lift the limit, expected %q", lifted, expected)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -216,7 +215,7 @@ func (s *supervisor) describeRun() history.Run {
 		Scenario: source.Name, Seed: s.Spec.Seed, Scale: s.Spec.Scale, Duration: source.Duration, Skew: s.Spec.Skew,
 		SessionTTL: source.Limits.SessionTTL, MaxIsolation: source.Limits.MaxIsolation,
 		FileCount: s.Spec.Layout.ShardCount, RequiredChecks: source.Require, IsTicketCacheOff: s.Spec.IsTicketCacheOff,
-		RemovesEndpoints: slices.ContainsFunc(source.ListPossibleFaults(), func(fault scenario.Fault) bool { return fault.RemovesEndpoints() }),
+		RemovesEndpoints: source.RemovesEndpoints(),
 	}
 	for _, planned := range s.Layout.Processes {
 		if planned.Role != scenario.Controller {
