@@ -47,7 +47,7 @@ export function exchangeEcho(address) {
 }
 
 // enableLoopback refuses to run outside a new network namespace, because partition changes the firewall.
-function enableLoopback() {
+export function enableLoopback() {
   const names = Object.keys(networkInterfaces());
   if (names.length > 0) throw new Error(`network interfaces ${names} are up; run this under \`unshare --net\``);
   execFileSync("ip", ["link", "set", "lo", "up"]);
@@ -59,9 +59,8 @@ export class Cluster {
   processIDs = new Map();
   echoServer = createServer((socket) => socket.on("error", () => {}).pipe(socket));
 
-  async start() {
-    enableLoopback();
-    this.startProcess("dev", [executable, "dev", "--dir", this.directory]);
+  async start(devArguments) {
+    this.startProcess("dev", [executable, "dev", "--dir", this.directory, ...devArguments]);
     this.layout = await waitUntil("cluster.json exists", () => JSON.parse(readFileSync(this.resolvePath("cluster.json"))));
     this.nodes = [...this.layout.controllers, ...this.layout.routers];
     for (const { name, pid } of this.nodes) this.processIDs.set(name, pid);

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { minorityGroupID, waitUntil } from "./cluster.mjs";
+import { enableLoopback, minorityGroupID, waitUntil } from "./cluster.mjs";
 import { desktopViewport, Fixture, longName } from "./fixture.mjs";
 
 // IDENTITY_COUNT imports that many more identities.
@@ -17,11 +17,12 @@ let page;
 const showOverview = () => page.locator("#home").press("Enter");
 
 before(async () => {
-  await fixture.start();
+  enableLoopback();
+  await fixture.start("desk");
   page = fixture.page;
   if (importedCount === 0) return;
   const rows = Array.from({ length: importedCount }, (_, index) => `scanner-${String(index).padStart(6, "0")},scanner site-${index % 4000}\n`);
-  await cluster.runAs("admin", "import", cluster.writeFile("identities.csv", `name,attributes\n${rows.join("")}`));
+  await cluster.runAs("admin", "import", "-f", cluster.writeFile("identities.csv", `name,attributes\n${rows.join("")}`));
 });
 afterEach(() => assert.deepEqual(fixture.pageErrors.splice(0), []));
 after(() => fixture.stop());
@@ -64,8 +65,6 @@ test("pages are linkable, and refreshes keep focus, selection and typed text", a
   await page.reload();
   await page.fill("form [name=service]", "wms");
   await page.locator('[data-key="May reach"] a').first().focus();
-  await page.locator('dd[data-key="Source address"]').selectText();
-  await page.locator('[data-key="May reach"] a').first().evaluate((link) => link.focus());
   await page.evaluate(() => getSelection().selectAllChildren(document.querySelector('dd[data-key="Source address"]')));
   const readState = () => page.evaluate(() => [document.activeElement.href, String(getSelection()), document.forms[0].service.value]);
   const expected = await readState();
@@ -73,7 +72,7 @@ test("pages are linkable, and refreshes keep focus, selection and typed text", a
   await sleep(6000);
   assert.deepEqual(await readState(), expected);
   await page.press("form [name=service]", "Enter");
-  await waitForText(".verdict", /Can connect to wms/);
+  await waitForText(".verdict", /Can connect to this service[^]*wms/);
   assert.match(await page.title(), /^scanner-ok · Devices can connect/);
 });
 
@@ -92,8 +91,9 @@ test("a partition leaves the console with the minority", async () => {
   await waitForText("#headline", /^Devices can connect$/);
   // Connections that are open stall, because the rule drops their packets in one direction.
   cluster.partition(minorityNames);
-  await waitForText("#banner", /controllers in reach[^]*reaches only c4, c5/);
+  await waitForText("#banner", /Devices may be unable to connect[^]*reaches only c4, c5/);
   await fixture.waitForEcho("scanner-ok");
+  await waitForText("#faults", /edge-1\s+Offline/);
   await fixture.captureScreenshots("partition");
   await fixture.openBySearch("scanner-ok");
   await waitForText("#banner", /may be working there/);
@@ -130,9 +130,9 @@ test("a helpdesk finds each cause without quorum, by keyboard", async (context) 
   for (const [name, link, expected] of [
     ["scanner-off", undefined, /it is offline[^]*last seen/],
     ["scanner-stolen", undefined, /it is blocked[^]*holdfast unblock/],
-    ["visitor", /^wms$/, /Cannot connect to wms: no policy allows it/],
+    ["visitor", /^wms$/, /Cannot connect: no policy allows it[^]*service wms/],
     ["scanner-west", undefined, /its site is cut off[^]*edge-3/],
-    ["scanner-ok", /^labels-x/, /Cannot connect to labels-x+: the host is down[^]*label-host/],
+    ["scanner-ok", /^labels-x/, /Cannot connect: the host is down[^]*label-host[^]*service labels-x/],
   ]) {
     const startedAt = performance.now();
     await fixture.openBySearch(name);
@@ -186,4 +186,18 @@ test("the banner gives a next step when no controller answers", async () => {
   await waitForText("#banner", /No controller answers[^]*start any one[^]*restore a backup/);
   assert.doesNotMatch(await readText("#banner"), /connection refused/);
   await fixture.captureScreenshots("no-controllers");
+});
+
+test("a viewer sees the lease end", async (context) => {
+  const expiring = new Fixture();
+  context.after(() => expiring.stop());
+  await expiring.start("observer", ["--max-isolation", "8s", "--session-ttl", "8s"]);
+  await expiring.waitForText("#headline", /^Devices can connect$/);
+  await expiring.cluster.killProcesses(majorityNames);
+  await expiring.waitForText("#banner", /^Logins have stopped[^]*New circuits stop within/);
+  await expiring.waitForText("#headline", /^Devices cannot connect: logins and new circuits have stopped/);
+  await expiring.page.evaluate(() => { location.hash = "identity=scanner-ok"; });
+  await expiring.waitForText(".verdict", /not available now[^]*--data-dir/);
+  await expiring.captureScreenshots("lease-ended");
+  assert.deepEqual(expiring.pageErrors, []);
 });

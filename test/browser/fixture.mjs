@@ -1,4 +1,4 @@
-// A warehouse network with one device for each cause, and a browser that is signed in as a helpdesk.
+// A warehouse network with one device for each cause, and a browser that is signed in to the console.
 import assert from "node:assert/strict";
 import { mkdirSync } from "node:fs";
 import { createRequire } from "node:module";
@@ -13,9 +13,10 @@ export const phoneViewport = { width: 390, height: 844 };
 export const longName = `labels-${"x".repeat(110)}`;
 
 const deviceRouters = { "scanner-ok": "edge-1", "scanner-off": "edge-1", "scanner-stolen": "edge-1", "scanner-west": "edge-3", visitor: "edge-1" };
-const identityNames = [...Object.keys(deviceRouters), "desk", "wms-host", "label-host"];
+const roles = { desk: "helpdesk", observer: "viewer" };
+const identityNames = [...Object.keys(deviceRouters), ...Object.keys(roles), "wms-host", "label-host"];
 const manifest = [
-  ...identityNames.map((name) => ({ kind: "Identity", name, attributes: [name.split("-")[0], "site-12"], role: name === "desk" ? "helpdesk" : undefined })),
+  ...identityNames.map((name) => ({ kind: "Identity", name, attributes: [name.split("-")[0], "site-12"], role: roles[name] })),
   ...["wms", longName, "planned"].map((name) => ({ kind: "Service", name, attributes: ["warehouse"] })),
   { kind: "Router", name: "edge-planned", region: "south" },
   { kind: "Policy", name: "scanners-dial-warehouse", action: "dial", identities: { any_of: ["scanner"] }, services: { any_of: ["warehouse"] } },
@@ -28,9 +29,9 @@ export class Fixture {
   // pageErrors holds uncaught exceptions and violations of the Content-Security-Policy.
   pageErrors = [];
 
-  async start() {
+  async start(consoleIdentity, devArguments = []) {
     const { cluster } = this;
-    await cluster.start();
+    await cluster.start(devArguments);
     await waitUntil("the manifest is applied", () => cluster.runAs("admin", "apply", "-f", cluster.writeFile("network.yaml", manifest)));
     for (const name of identityNames) await cluster.enroll(name);
     cluster.startHost("wms-host", "wms", "edge-2");
@@ -46,7 +47,7 @@ export class Fixture {
     this.page.on("pageerror", (error) => this.pageErrors.push(error.stack));
     this.page.on("console", (message) => /Content Security Policy|Trusted/.test(message.text()) && this.pageErrors.push(message.text()));
     this.consoleAddress = await allocateAddress();
-    await this.page.goto(await cluster.startConsole("desk", this.consoleAddress));
+    await this.page.goto(await cluster.startConsole(consoleIdentity, this.consoleAddress));
   }
 
   waitForEcho = (name) => waitUntil(`${name} connects`, async () => assert.ok(await exchangeEcho(this.proxyAddresses[name])));

@@ -63,11 +63,13 @@ func SummarizeNetwork(view *diagnosis.View) *apiv1.NetworkSummary {
 }
 
 // listRegions returns the largest regions in name order, then one for all others
-// if needed, and the index of every region's name in that list.
+// if needed, and the index of every region's name in that list. It omits a region with no enrolled router.
 func listRegions(snapshot *store.Snapshot) (regions []*apiv1.RegionSummary, indexes map[string]uint32) {
 	routerCounts := map[string]int{}
 	for router := range snapshot.Routers() {
-		routerCounts[router.Region]++
+		if len(router.PublicKey) > 0 {
+			routerCounts[router.Region]++
+		}
 	}
 	names := slices.SortedFunc(maps.Keys(routerCounts), func(a, b string) int {
 		return cmp.Or(cmp.Compare(routerCounts[b], routerCounts[a]), cmp.Compare(a, b))

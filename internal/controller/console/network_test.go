@@ -62,7 +62,7 @@ func TestSummarizeNetwork(t *testing.T) {
 	snapshot := buildSnapshot(t,
 		newRouter(1, "transit-east", "east", true), newRouter(2, "transit-west", "west", true), newRouter(3, "a-online", "east", false),
 		newRouter(4, "b-degraded", "east", false), newRouter(5, "c-offline", "west", false), newRouter(6, "b-isolated", "west", false),
-		&apiv1.Router{Id: 7, Name: "unenrolled", Region: "west"},
+		&apiv1.Router{Id: 7, Name: "unenrolled", Region: "south"},
 		&apiv1.Service{Id: 1, Name: "unhosted"}, &apiv1.Service{Id: 2, Name: "disabled"}, &apiv1.Service{Id: 3, Name: "offline"}, &apiv1.Service{Id: 4, Name: "online"},
 		&apiv1.Terminator{Name: "t2", Service: "disabled", Router: "a-online", Target: "a:1", Disabled: true},
 		&apiv1.Terminator{Name: "t3", Service: "offline", Router: "a-online", Target: "b:1"},

@@ -36,7 +36,7 @@ function createRecoveryAdvice(status) {
   ].map((step) => createElement("li", "", createProse(step)))));
 }
 
-function listControllerFindings({ status, isMinority, isCutOff, reachability, majorityCount }) {
+function listControllerFindings({ status, network, isMinority, isCutOff, reachability, majorityCount }) {
   if (status.quorum) {
     const tolerance = status.failureTolerance;
     return createFinding("quorum", `${reachability}.`, tolerance > 0 ? `Quorum survives ${formatQuantity(tolerance, "more failure")}.` : "One more failure loses quorum.");
@@ -46,10 +46,10 @@ function listControllerFindings({ status, isMinority, isCutOff, reachability, ma
       "If this persists, check the network between the controllers, and their warnings.");
   }
   return [
-    isCutOff && createElement("p", "caveat", `This console reaches only ${listSurvivors(status).join(", ")}. `,
-      "If the other controllers run behind a partition, routers and devices that appear offline here may be working there."),
+    (isCutOff || network?.faultyRouterCount > 0) && setKey("caveat", createElement("p", "caveat", `This console reaches only ${listSurvivors(status).join(", ")}. `,
+      "If the other controllers run behind a partition, routers and devices that appear offline here may be working there.")),
     createFinding("quorum", `${reachability}, and quorum needs ${majorityCount}.`,
-      "An admin should start the other controllers, or restore the network to them. The cluster then recovers by itself and loses nothing."),
+      "An admin should start the others, or restore the network to them: that loses nothing."),
     createRecoveryAdvice(status),
   ];
 }
@@ -63,7 +63,7 @@ function listNetworkFindings({ network, outage }) {
 
 function describeHeadline({ status, network, outage, isMinority, isCutOff, loginsMs, dialsMs }) {
   const createCritical = (headline) => ({ severity: "critical", headline });
-  if (isCutOff) return createCritical("Devices cannot connect through the controllers in reach, which have no quorum");
+  if (isCutOff) return createCritical("Devices may be unable to connect: this console sees no quorum and no path between routers");
   if (outage) return createCritical(network?.connectivity.onlineRouterCount > 0 ? "Devices cannot connect to other sites" : "Devices cannot connect");
   if (dialsMs <= 0) return createCritical("Devices cannot connect: logins and new circuits have stopped. Open circuits continue.");
   if (loginsMs <= 0) return createCritical("Logins have stopped. Only devices with a session can connect.");
@@ -100,7 +100,7 @@ const failureDescriptions = {
   DISCONNECTED: ["No connection to holdfast console", "The command has ended, or its forwarded port has closed. Run `holdfast console` again, and open the link that it prints. This says nothing about the network."],
   SIGNED_OUT: ["This tab is signed out", "`holdfast console` was restarted. Open the latest link that it printed. This says nothing about the network."],
   UNAUTHENTICATED: ["This identity is no longer accepted", "Staff can run `holdfast login --oidc`. Otherwise ask an admin whether the identity is blocked or must enroll again."],
-  PERMISSION_DENIED: ["This identity may no longer read the console", "Ask an admin for the role viewer or helpdesk."],
+  PERMISSION_DENIED: ["This identity may no longer read the console", "Ask an admin whether it is blocked, or has lost the role viewer or helpdesk."],
 };
 const noControllerDescription = [
   "No controller answers: devices may be unable to connect",

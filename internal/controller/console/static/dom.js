@@ -49,11 +49,17 @@ export const createObjectLinks = (kind, names) => joinNodes(names.map((name) => 
 
 export const createNote = (...children) => createElement("p", "muted", children);
 
-// createProse capitalizes text, and shows its parts between backticks as code.
-export function createProse(text) {
-  const capitalized = text.charAt(0).toUpperCase() + text.slice(1);
-  return capitalized.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+// A controller writes a past time as 2027-01-08T13:45:57Z (5s ago).
+const pastTimePattern = /\d{4}-\d\d-\d\dT[\d:]{8}Z(?= \([^)]+ ago\))/g;
+
+// createPhrase shows the parts of text between backticks as code, and past times in the browser's time zone.
+export function createPhrase(text) {
+  const localized = text.replace(pastTimePattern, (time) => formatTime(Date.parse(time)));
+  return localized.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
 }
+
+// createProse is createPhrase with a capital letter, for text that does not start with a name.
+export const createProse = (text) => createPhrase(text.charAt(0).toUpperCase() + text.slice(1));
 
 // createTable takes rows of the form { key, cells }. A narrow screen shows each cell beside its data-label.
 export function createTable(headings, rows) {

@@ -1,5 +1,5 @@
 // An identity's page: whether it can connect and why not, its presence, and what it may reach.
-import { createBadge, createElement, createLink, createName, createNote, createObjectLink, createObjectLinks, createPanel, createProse, createTable, formatListCount, formatQuantity, formatTime, joinNodes, setAttributes, setKey } from "./dom.js";
+import { createBadge, createElement, createLink, createName, createNote, createObjectLink, createObjectLinks, createPanel, createPhrase, createProse, createTable, formatListCount, formatQuantity, formatTime, joinNodes, setAttributes, setKey } from "./dom.js";
 import { createColumns, createFacts, createNames, createVerdict } from "./parts.js";
 import { createStateBadge, selectDeviceStyle, serviceStyles } from "./states.js";
 
@@ -22,6 +22,8 @@ const causeHeadlines = {
 const stepLabels = { terminator: "Host", lease: "Controller" };
 const roleLabels = { ROLE_VIEWER: "viewer", ROLE_HELPDESK: "helpdesk" };
 const maxSuspectCount = 5;
+// An older denial is listed, but does not change the verdict.
+const maxDenialAgeMs = 60 * 60 * 1000;
 
 const createCheckLinks = (identity, services) => joinNodes(services.slice(0, maxSuspectCount).map((service) => createLink({ identity, service }, createName(service))));
 
@@ -29,7 +31,8 @@ const createCheckLinks = (identity, services) => joinNodes(services.slice(0, max
 function createDeviceVerdict({ identity, dialGrants, dialGrantCount, bindGrantCount }, denials) {
   const offlineServices = dialGrants.filter(({ state }) => state === "SERVICE_STATE_OFFLINE").map(({ service }) => service);
   const isDenied = (service) => service && !dialGrants.some((grant) => grant.service === service);
-  const deniedServices = [...new Set(denials.filter((denial) => denial.identity === identity.name).map(({ service }) => service).filter(isDenied))];
+  const recentDenials = denials.filter((denial) => denial.identity === identity.name && Date.now() - denial.timeMs < maxDenialAgeMs);
+  const deniedServices = [...new Set(recentDenials.map(({ service }) => service).filter(isDenied))];
   const suspects = [["Why it cannot reach: ", offlineServices], ["Why it was denied: ", deniedServices]].filter(([, services]) => services.length > 0)
     .map(([label, services]) => setKey(label, createElement("p", "", createElement("b", "", label), createCheckLinks(identity.name, services))));
   if (dialGrantCount + bindGrantCount === 0) {
@@ -44,11 +47,10 @@ function createIdentityVerdict(description, service, denials) {
   const { identity, explanation: { connectable, cause, nextStep, steps } } = description;
   if (connectable && !service) return createDeviceVerdict(description, denials);
   const links = service && setKey("links", createElement("p", "",
-    cause !== "unknown_service" && [createLink({ service }, "The service and its hosts"), " · "], createLink({ identity: identity.name }, "Check the device alone")));
-  const target = service ? ` to ${service}` : "";
-  if (connectable) return createVerdict("good", `Can connect${target}`, {}, links);
+    "Checked for service ", createObjectLink("service", service), " · ", createLink({ identity: identity.name }, "Check the device alone")));
+  if (connectable) return createVerdict("good", "Can connect to this service", {}, links);
   const { detail } = steps.find((step) => !step.passed);
-  return createVerdict("critical", `Cannot connect${target}: ${causeHeadlines[cause] ?? cause}`, { detail, nextStep }, links);
+  return createVerdict("critical", `Cannot connect: ${causeHeadlines[cause] ?? cause}`, { detail, nextStep }, links);
 }
 
 function createPresencePanel({ identity, explanation: { device } }) {
@@ -71,7 +73,7 @@ function createChecksPanel({ identity, explanation }, service) {
   return createPanel("Checks", `by controller ${explanation.controller}`,
     createElement("dl", "steps", explanation.steps.map(({ name, passed, detail }) => [
       setKey(name, createElement("dt", "", passed ? createBadge("good", "Pass") : createBadge("critical", "Fail"), stepLabels[name] ?? createProse(name))),
-      setKey(name, createElement("dd", "", createProse(detail))),
+      setKey(name, createElement("dd", "", createPhrase(detail))),
     ])),
     createElement("form", "",
       createInput({ type: "hidden", name: "identity", value: identity.name }),
@@ -80,7 +82,7 @@ function createChecksPanel({ identity, explanation }, service) {
 }
 
 function createGrantsPanel(title, grants, totalCount, createAction) {
-  const headings = ["Service", "State", "Allowed by policy", ...(createAction ? ["Diagnosis"] : [])];
+  const headings = ["Service", "State", "Policy", ...(createAction ? ["Diagnosis"] : [])];
   const rows = grants.map(({ service, state, policies }) => ({
     key: service,
     cells: [createObjectLink("service", service), createStateBadge(serviceStyles[state]), createNames(policies), ...(createAction ? [createAction(service)] : [])],

@@ -22,7 +22,11 @@ function createContent({ kind, createSections }, request, { description, circuit
   if (error?.code === "NOT_FOUND") {
     return createVerdict("neutral", `No ${kind} has this name`, { nextStep: "Check the spelling. The search finds a name by any part of it." });
   }
-  if (!response) return error ? createVerdict("neutral", "This page is not available now", { detail: error.message }) : createNote("Loading");
+  if (!response && !error) return createNote("Loading");
+  if (!response) {
+    const nextStep = "The overview shows the controllers' state. On the host of one that runs, `holdfast explain --data-dir DIR` works however long quorum has been lost.";
+    return createVerdict("neutral", "This page is not available now", { detail: error.message, nextStep });
+  }
   const sections = [...createSections(response, request, denial.response?.events ?? []), createDenialsPanel(kind, denial), createCircuitsPanel(kind, circuit)];
   return [
     error && setKey("error", createElement("p", "failure", `This page is out of date, because it cannot be refreshed (${error.code}).`)),
@@ -47,7 +51,7 @@ function showPage(pageKind, parameters, signal) {
   pollRoute(kind, { intervalMs: descriptionIntervalMs, buildRequest: () => request, signal }, createHandler("description"));
   // Each type has its own request, so that frequent circuits do not displace denials.
   for (const type of ["circuit", "denial"]) {
-    pollRoute("events", { intervalMs: eventIntervalMs, buildRequest: () => ({ types: [type], subject: name, limit: eventLimit }), signal }, createHandler(type));
+    pollRoute("events", { intervalMs: eventIntervalMs, buildRequest: () => ({ types: [type], subject: name, limit: eventLimit }), signal, skipsHiddenTab: true }, createHandler(type));
   }
 }
 

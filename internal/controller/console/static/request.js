@@ -21,9 +21,10 @@ export async function fetchData(route, request = {}) {
 
 // pollRoute calls handleResult({ response, error, requestedAt }) until signal aborts.
 // After a failure, response and requestedAt are those of the last success, if any.
-export async function pollRoute(route, { intervalMs, buildRequest, signal }, handleResult) {
+export async function pollRoute(route, { intervalMs, buildRequest, signal, skipsHiddenTab }, handleResult) {
   let result = {};
   while (!signal?.aborted) {
+    if (skipsHiddenTab && document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
     const requestedAt = performance.now();
     result = await fetchData(route, buildRequest?.()).then((response) => ({ response, requestedAt }), (error) => ({ ...result, error }));
     try {

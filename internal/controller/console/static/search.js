@@ -80,7 +80,10 @@ export function startSearch() {
     keyHandlers[event.key]();
   });
   document.addEventListener("click", ({ target }) => {
-    if (!search.contains(target) || target.closest("a")) closeResults();
+    const link = target.closest("a");
+    if (!search.contains(target) || link) closeResults();
+    // A link to the page that is shown causes no navigation, which would have moved the focus.
+    if (results.contains(link) && link.href === location.href) document.getElementById("page").focus();
   });
   document.addEventListener("focusin", ({ target }) => {
     if (!search.contains(target)) closeResults();

@@ -15,7 +15,7 @@ function createLeasedCapability(name, status, remainingMs, degradedDetail) {
 // renderCapabilities takes the result of assessCluster.
 export function renderCapabilities({ status, loginsMs, dialsMs, outage, isCutOff }) {
   const circuitCount = sumBy(status.members, (member) => Number(member.circuitCount));
-  const createOutageCapability = (name) => createCapability(name, "critical", isCutOff ? "Unknown" : "Failing", isCutOff ? "No router is in view" : "Routers or links are down");
+  const createOutageCapability = (name) => createCapability(name, "critical", isCutOff ? "Unknown" : "Failing", isCutOff ? "Only a minority is reachable" : "Routers or links are down");
   const isRouterOnline = status.members.some((member) => member.routerCount > 0);
   setChildren("capabilities",
     createCapability("Open circuits", circuitCount > 0 && !outage ? "good" : "neutral", formatCount(circuitCount), outage ? "As last reported" : "They need no controller to carry data"),
