@@ -66,3 +66,6 @@ A hidden tab stops asking for events, which read the disk.
 
 Tickets are now cached, so the dials that the chart of new circuits counted are near 0 when all is well. It and the Grafana dashboard count
 reported opens instead: 19.5 a second for a test that connects every 50 ms.
+
+The browser test failed once on a busy machine, and the page was at fault: ArrowDown focused a match of an earlier prefix, which the next
+response removed. The key now waits for the current query's matches, as Enter does, and a test delays the response to check that.

@@ -40,6 +40,11 @@ test("search stays on screen, matches regions, and keeps text as text", async ()
   await waitForText("#results", /Nothing matches “<b>x<\/b>”/);
   await page.fill("#query", "east");
   await waitForText("#results", /edge-1[^]*transit-1/);
+  // ArrowDown precedes the response, and must not select a match of the previous query.
+  await page.route("**/data/search?*", (route) => sleep(300).then(() => route.continue()), { times: 1 });
+  await page.fill("#query", "visitor");
+  await page.keyboard.press("ArrowDown");
+  await waitForText("#results a:focus", /^visitor/);
   await page.fill("#query", "l");
   await waitForText("#results", /labels-x/);
   for (const width of [320, 600, 721, 800, 1024, 1280]) {

@@ -44,7 +44,10 @@ export function startSearch() {
   async function fetchResults() {
     for (let query; query !== input.value.trim();) {
       query = input.value.trim();
-      setChildren("results", query && await createResults(query));
+      const content = query && await createResults(query);
+      const hadFocus = results.contains(document.activeElement);
+      setChildren("results", content);
+      if (hadFocus && !results.contains(document.activeElement)) input.focus();
       results.hidden = !query || !isOpen;
     }
   }
@@ -58,7 +61,11 @@ export function startSearch() {
     results.hidden = true;
   }
   const keyHandlers = {
-    ArrowDown: () => (isOpen ? listMatches()[listMatches().indexOf(document.activeElement) + 1]?.focus() : openResults()),
+    async ArrowDown() {
+      // The matches that are shown may be those of an earlier query.
+      if (document.activeElement === input) await openResults();
+      if (isOpen) listMatches()[listMatches().indexOf(document.activeElement) + 1]?.focus();
+    },
     ArrowUp: () => (listMatches()[listMatches().indexOf(document.activeElement) - 1] ?? input).focus(),
     Escape() {
       input.focus();
