@@ -38,6 +38,7 @@ func (c *Client) DialDestination(ctx context.Context, service, network, destinat
 }
 
 func (c *Client) dial(ctx context.Context, request device.DialRequest) (*Conn, error) {
+	request.OnlyRoute = device.FindOnlyRoute(ctx)
 	conn := &Conn{client: c.device}
 	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
 		return machine.Dial(now, request, func(channel *device.Channel, err error) {

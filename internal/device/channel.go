@@ -142,6 +142,9 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 		header.Service = c.remote.serviceID
 		header.Binding = c.remote.binding
 		c.hasSentOpen = true
+		if c.dial != nil && c.dial.OnlyRoute != nil {
+			header.Route = *c.dial.OnlyRoute
+		}
 	}
 	a.conn.Send(protocol.Flow{Circuit: c.number}, protocol.FrameChannel, flags, header.Append(a.machine.headerBuffer[:0]), segment)
 }

@@ -117,6 +117,9 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 		flags |= protocol.FlagRepair
 	}
 	index := entry.selectRoute(now, preferred)
+	if isRouteTest := channel.IsOpen && channel.Route != protocol.RouteBoth; isRouteTest && entry.routes[preferred].path.Len() > 0 {
+		index = preferred
+	}
 	selected, other := &entry.routes[index], &entry.routes[1-index]
 	isSent := t.sendOnRoute(now, source, kind, flags, selected, other, segment)
 	takesBoth := channel.IsOpen && channel.Route == protocol.RouteBoth && len(segment) <= protocol.MaxDuplicatedOpenSize

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	machine "github.com/wirrin-logistics/holdfast/internal/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
@@ -28,7 +30,7 @@ func (d *Devices) timeRestarts(ctx context.Context, episode *timeline.Episode) {
 }
 
 // timeRestart dials the router's services until a verified reply comes through
-// it. The controller picks the egress, so other replies are ignored.
+// it. Each attempt tests both routes separately, and ignores a reply through the other egress.
 func (d *Devices) timeRestart(ctx context.Context, canary *device, router *plan.Node, start time.Duration) {
 	p := d.child.Plan
 	hosts := slices.DeleteFunc(slices.Clone(p.Hosts), func(host plan.NodeID) bool {
@@ -46,17 +48,19 @@ func (d *Devices) timeRestart(ctx context.Context, canary *device, router *plan.
 	)
 	for attempt := 0; d.child.SleepUntil(ctx, start+time.Duration(attempt)*canaryPeriod); attempt++ {
 		services := p.Nodes[hosts[attempt%len(hosts)]].Services
-		dials.Go(func() {
-			result := canary.sendRequest(ctx, canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
-			if result.err != nil {
-				return
-			}
-			if path := result.conn.Route().Path; len(path) > 0 && path[len(path)-1] == router.ObjectID {
-				first.Do(func() { record.End, record.Replied = result.arrival, true })
-				cancel()
-			}
-			_ = result.conn.Close()
-		})
+		for _, route := range []protocol.Route{protocol.RouteFirst, protocol.RouteSecond} {
+			dials.Go(func() {
+				result := canary.sendRequest(machine.WithOnlyRoute(ctx, route), canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
+				if result.err != nil {
+					return
+				}
+				if path := result.conn.Route().Path; len(path) > 0 && path[len(path)-1] == router.ObjectID {
+					first.Do(func() { record.End, record.Replied = result.arrival, true })
+					cancel()
+				}
+				_ = result.conn.Close()
+			})
+		}
 	}
 	dials.Wait()
 	isEligible := slices.ContainsFunc(hosts, func(host plan.NodeID) bool {
