@@ -66,6 +66,9 @@ func NewDetector(config *Config, now clock.Instant) Detector {
 // State returns the verdict as of the last Check or Receive.
 func (d *Detector) State() State { return d.state }
 
+// IsProbing reports whether nothing has arrived since the last probe.
+func (d *Detector) IsProbing() bool { return d.probedAt != clock.Never }
+
 // ReceivedAt returns when the peer was last heard.
 func (d *Detector) ReceivedAt() clock.Instant { return d.receivedAt }
 

@@ -25,6 +25,11 @@ func (e *Estimator) Observe(sample time.Duration) {
 		e.smoothed = max(sample, e.smoothed-(e.minimum-sample))
 		e.minimum = sample
 	}
+	if hasQueueEnded := sample <= 2*e.minimum && e.smoothed > 4*sample; hasQueueEnded {
+		// On a connection with few samples, a spike would otherwise lengthen timeouts for minutes.
+		e.smoothed /= 2
+		e.deviation = min(e.deviation, e.smoothed) / 2
+	}
 	e.minimum += (sample - e.minimum) / 256
 	e.deviation += ((e.smoothed - sample).Abs() - e.deviation) / 4
 	e.smoothed += (sample - e.smoothed) / 8

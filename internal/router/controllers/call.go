@@ -152,7 +152,9 @@ func (c *call) askController(now clock.Instant, target *Session) {
 	if c.Device == nil {
 		margin = protocol.ReportInterval
 	}
-	c.pool.Timers.Schedule(&c.timer, now.Add(target.detector.Latency.Timeout(margin)))
+	// However slow a controller is, it sends a status within IdleInterval.
+	latency := &target.detector.Latency
+	c.pool.Timers.Schedule(&c.timer, now.Add(min(latency.Timeout(margin), latency.Minimum()+controlTimers.IdleInterval)))
 }
 
 // mayKnowBetter reports whether candidate's answer can replace the call's error.

@@ -165,7 +165,7 @@ func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.handler.HandleAvailability(now)
 	heartbeat := p.newHeartbeat()
 	for _, session := range p.sessions {
-		if session.IsResponsive() && now.Sub(session.sampledAt) >= sampleInterval {
+		if session.IsResponsive() && session.isSampleDue(now) {
 			session.sendProbe(now)
 		} else {
 			session.Send(protocol.FlagUrgent, heartbeat)

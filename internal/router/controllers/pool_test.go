@@ -294,3 +294,16 @@ func TestCallAvoidsAControllerThatIsWarmingUp(t *testing.T) {
 		t.Error("expected only the distant controller with a complete view to be asked")
 	}
 }
+
+func TestPastCongestionDoesNotHideADeath(t *testing.T) {
+	w := newWorld(t)
+	congested := w.controllers[0]
+	for range 20 {
+		congested.session.detector.Latency.Observe(4 * time.Second)
+	}
+	w.runFor(15 * time.Second)
+	congested.isSilent = true
+	if w.runFor(2 * time.Second); congested.session.IsResponsive() {
+		t.Errorf("the controller is responsive after 2s of silence: timeout=%s", congested.session.detector.Timeout(w.now))
+	}
+}

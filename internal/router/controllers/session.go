@@ -140,7 +140,16 @@ func (s *Session) checkLiveness(now clock.Instant) {
 	}
 }
 
-func (s *Session) isOverdue() bool { return s.conn.LastReceived() < s.overdueAt }
+// isOverdue reports whether the controller has left a call unanswered, or missed a status, in complete silence.
+func (s *Session) isOverdue() bool {
+	return s.conn.LastReceived() < s.overdueAt || s.detector.IsProbing()
+}
+
+// isSampleDue is true at each heartbeat while the latency estimate still holds a queue.
+func (s *Session) isSampleDue(now clock.Instant) bool {
+	latency := &s.detector.Latency
+	return now.Sub(s.sampledAt) >= sampleInterval || latency.Timeout(0) > 2*latency.Minimum()+protocol.StatusInterval/2 && s.requests.Len() == 0
+}
 
 func (s *Session) isYoungerThan(limit time.Duration) bool {
 	return s.status != nil && s.status.AgeMs >= 0 && s.status.AgeMs < limit.Milliseconds()

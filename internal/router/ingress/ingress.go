@@ -65,6 +65,8 @@ type Ingress struct {
 	// avoidedHops and avoidedRouters are the hints for the next RouteRequest.
 	avoidedHops    ordered.Map[protocol.Hop, *wirev1.Link]
 	avoidedRouters ordered.Map[ids.Router, uint32]
+	// linksSettleAt is when every controller knows of the link that was last announced.
+	linksSettleAt clock.Instant
 
 	sessionChecks   *controllers.Batcher[*Client]
 	ticketRefreshes *controllers.Batcher[*service]

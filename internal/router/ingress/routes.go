@@ -127,6 +127,10 @@ func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, w
 			if wasRequested && t.avoidedRouters.Len() > 0 && entry.sharesTransit() {
 				t.routeRefreshes.Add(entry, now.Add(protocol.HeartbeatInterval))
 			}
+			// The news of a link may have overtaken this answer, or come from another controller.
+			if !entry.isComplete() && now < t.linksSettleAt {
+				t.routeRefreshes.Add(entry, now.Add(protocol.ReportInterval/2))
+			}
 		}
 	}
 }
@@ -256,6 +260,7 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 		})
 	}
 	if changes.HasNewLinks {
+		t.linksSettleAt = now.Add(protocol.HeartbeatInterval)
 		// A hint may name the link that has returned, and no later notice would undo its effect.
 		for _, hint := range t.avoidedHops.CloneValues() {
 			if ids.Router(hint.From) != t.Self {
