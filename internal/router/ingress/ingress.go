@@ -106,6 +106,12 @@ func (t *Ingress) sweep(now clock.Instant) {
 		t.abortCircuit(now, expired, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
 	t.sweepCache(now)
+	for _, entry := range t.routeEntries.Values() {
+		// A controller that was late with news of a link has left the entry without one of its egresses.
+		if !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval {
+			t.routeRefreshes.Add(entry, now)
+		}
+	}
 }
 
 // HandleAvailability moves the circuits to a fit owner. After a time with no

@@ -19,7 +19,8 @@ const (
 	// downTime is how long evidence of a failure keeps segments off a route that delivers nothing.
 	downTime = 3 * time.Second
 	// suspicionMargin is how long beyond its round trip a route may leave an endpoint's test unanswered.
-	suspicionMargin = 500 * time.Millisecond
+	// By then controllers have announced a dead router, so the hints, which also name healthy ones, are seldom needed.
+	suspicionMargin = 1500 * time.Millisecond
 )
 
 // routeKey is a listener's egresses, ascending. The second may be 0.

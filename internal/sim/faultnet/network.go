@@ -59,8 +59,12 @@ func (n *Network) Kill() {
 	for _, listener := range listeners {
 		_ = listener.Close()
 	}
+	// Every write fails before any socket closes. A killed process cannot report the end of one connection on another.
 	for _, conn := range conns {
 		_ = conn.socket.SetLinger(0)
+		_ = conn.socket.SetWriteDeadline(time.Unix(1, 0))
+	}
+	for _, conn := range conns {
 		_ = conn.Close()
 	}
 }

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func (s *slot) listRuntimeSettings() []string {
 		return []string{limitProcessors(maxProcessors)}
 	case s.supervisor.isDistributed():
 		// Its few processes are alike and busy, and have memory to spare.
-		return []string{limitProcessors(max(2, available/processCount+1)), "GOGC=300"}
+		return []string{limitProcessors(max(2, available/processCount+1)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "300")}
 	default:
 		// Processes of all roles share the machine, and their bursts rarely coincide.
 		return []string{limitProcessors(max(4, 4*available/processCount))}
