@@ -26,7 +26,9 @@ type loadRecord struct {
 }
 
 // credit records that an application or a peer has asked for size bytes of work.
-func (l *loadRecord) credit(size int) { l.debt -= loadRatio * float64(1+size/loadUnitSize) }
+func (l *loadRecord) credit(size int) { l.debt -= loadRatio * computeLoad(size) }
+
+func computeLoad(size int) float64 { return float64(1 + size/loadUnitSize) }
 
 func (p *process) spend(l *loadRecord, size int) {
 	if l.debt > 0 {
@@ -35,9 +37,16 @@ func (p *process) spend(l *loadRecord, size int) {
 		l.debt = 0
 	}
 	l.updatedAt = p.now
-	l.debt += float64(1 + size/loadUnitSize)
+	l.debt += computeLoad(size)
 	if l.debt > loadBurst {
 		p.fail(invariantLoad, "%s has sent %d frames or requests more than its useful work allows", p.name, loadBurst)
+	}
+}
+
+// creditLoss pays for one retransmission of a frame that the network has dropped. A hop does not know its sender.
+func (w *world) creditLoss(size int) {
+	for _, d := range w.devices {
+		d.load.debt -= computeLoad(size)
 	}
 }
 
