@@ -206,7 +206,9 @@ func TestLiftedBlockLeavesNothingAtEgress(t *testing.T) {
 	heal()
 	s.runFor(2 * time.Second)
 	s.grant(permission{holder: s.client})
-	s.runFor(time.Second)
+	// On a new connection the open waits for no controller, and so is not repeated on the other route.
+	s.client.connections[0].peer.Close()
+	s.runFor(5 * time.Second)
 	opened := s.openStream(pattern{earlySize: 2 * protocol.MaxDuplicatedOpenSize, isKeptOpen: true})
 	s.findHop(opened, -1).crash(stateSilent)
 	s.expectDelivery(opened.client, time.Second)
