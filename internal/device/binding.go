@@ -22,6 +22,8 @@ type binding struct {
 	// offers no terminator, and only carries the streams that it has.
 	isBound, isWithdrawn bool
 	retry                retry
+	// isBindOvertaken says that an Unbind has followed the unanswered bind, whose reply then proves nothing.
+	isBindOvertaken bool
 	// refreshAt is when a binding that works is repeated. tokenSerial numbers the token that it carried.
 	refreshAt   clock.Instant
 	tokenSerial uint32
@@ -58,15 +60,17 @@ func (b *binding) sendBind(now clock.Instant) {
 	}
 	serial := m.session.serial
 	b.retry.isPending = true
+	b.isBindOvertaken = false
 	b.refreshAt = now.Add(m.drawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
 	a.sendRequest(now, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		isCurrent := l.findBinding(a) == b
-		if isCurrent && !b.isWithdrawn {
+		isNeeded := isCurrent && !b.isWithdrawn
+		if isNeeded && !b.isBindOvertaken {
 			b.handleReply(now, reply.GetBind(), serial, err)
 			return
 		}
 		b.retry.isPending = false
-		if err == nil {
+		if err == nil && !isNeeded {
 			// An Unbind that precedes the reply has no effect.
 			a.sendUnbind(ids.Binding(bind.Binding), !isCurrent)
 		}
@@ -179,6 +183,7 @@ func (b *binding) announceDraining() {
 func (b *binding) withdraw() {
 	if !b.isWithdrawn {
 		b.isWithdrawn = true
+		b.isBindOvertaken = true
 		b.attachment.bindingCount--
 		b.attachment.sendUnbind(b.listener.id, false)
 	}

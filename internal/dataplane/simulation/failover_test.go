@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func TestOpenSurvivesRejectionByRestartedEgress(t *testing.T) {
@@ -216,5 +219,29 @@ func TestHostSpeaksFirstOnReplacedRouteWithNoController(t *testing.T) {
 			s.findRouter(second).crash(stateSilent)
 			s.expectDelivery(opened.hosts[0], 2*time.Second)
 		}
+	}
+}
+
+// The host withdraws its bind at router 2 and needs it again, all before the reply arrives.
+func TestReplyToWithdrawnBindIsNotTakenForBinding(t *testing.T) {
+	s := newScript(t, func(s *script) { s.host = s.addDevice("beta", 3, 4, 2) })
+	s.findRouter(2).filter = func(conn *connection, sent frame) {
+		message := new(wirev1.EdgeMessage)
+		if conn.peer.owner == s.host.process && message.UnmarshalVT(sent.payload) == nil && message.GetBind() != nil {
+			s.schedule(3*time.Second, func() { conn.queue(sent) })
+		} else {
+			conn.queue(sent)
+		}
+	}
+	preferred := s.findRouter(3)
+	preferred.crash(stateExited)
+	s.runFor(500 * time.Millisecond)
+	preferred.restart()
+	s.runFor(2 * time.Second)
+	preferred.crash(stateExited)
+	s.runFor(10 * time.Second)
+	state := s.controllers[0].authority.ReadState()
+	if terminators := s.controllers[0].network.ListTerminators(&state, 2); !slices.ContainsFunc(terminators, func(each routing.TerminatorStatus) bool { return each.Router == 2 }) {
+		t.Errorf("terminators = %+v, expected one at router 2", terminators)
 	}
 }

@@ -39,6 +39,8 @@ type Batcher[Item comparable] struct {
 	timer            clock.Timer
 	pendingCount     int
 	backoff          liveness.Backoff
+	// isBlocked says that items which were due did not fit in the window. Others wait for timer.
+	isBlocked bool
 	// retryAt is the end of the backoff after a failure.
 	retryAt clock.Instant
 }
@@ -78,6 +80,7 @@ func (b *Batcher[Item]) queueDeferred(now clock.Instant) {
 
 // sendBatches takes the newest items first, since a device is most likely to wait for those.
 func (b *Batcher[Item]) sendBatches(now clock.Instant) {
+	defer func() { b.isBlocked = b.queued.Len() > 0 }()
 	for b.queued.Len() > 0 && b.pendingCount < maxPendingBatches {
 		var items []Item
 		for b.queued.Len() > 0 && len(items) < b.MaxSize {
@@ -100,7 +103,6 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 }
 
 func (b *Batcher[Item]) finishBatch(now clock.Instant, items []Item, reply *wirev1.ControllerMessage) {
-	wasBlocked := b.pendingCount == maxPendingBatches
 	b.pendingCount--
 	index := b.HandleReply(now, items, reply)
 	if index == 0 {
@@ -117,7 +119,7 @@ func (b *Batcher[Item]) finishBatch(now clock.Instant, items []Item, reply *wire
 			b.Defer(item)
 		}
 	}
-	if wasBlocked && b.queued.Len() > 0 {
+	if b.isBlocked {
 		b.pool.Timers.ScheduleBy(&b.timer, max(now, b.retryAt))
 	}
 }
