@@ -60,7 +60,7 @@ func (c *transferCost) measureTransfer(b *testing.B, source io.Writer, destinati
 
 // connectRelayChain returns the ends of four TLS connections that three io.Copy relays join.
 func (c *cluster) connectRelayChain() (source, destination net.Conn) {
-	credentials, err := c.plan.IssueCredentials(pki.RoleRouter, "edge-1", c.nodes["edge-1"].key)
+	credentials, err := c.Plan.IssueCredentials(pki.RoleRouter, "edge-1", c.Keys["edge-1"])
 	requireNoError(c, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c, err)
@@ -144,7 +144,7 @@ func BenchmarkIdle(b *testing.B) {
 			c := startCluster(b, clusterOptions{plainTCP: true})
 			listener, device := c.listen("host", "edge-3"), c.newClient("device", sdk.WithRouters("edge-1"))
 			c.connectPair(device, listener)
-			credentials := c.issueCredentials("device")
+			credentials := c.issueDeviceCredentials("device")
 			sizeBefore, goroutinesBefore := readUsage()
 			for b.Loop() {
 				if kind == "stream" {

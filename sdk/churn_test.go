@@ -106,8 +106,8 @@ func TestRequestsUnderChurn(t *testing.T) {
 			}
 			stopped.Store(true)
 			workers.Wait()
-			c.waitUntil("the device has no circuit", func() bool {
-				return c.nodes["edge-1"].router.Stats().IngressCircuits+c.nodes["edge-2"].router.Stats().IngressCircuits == 0
+			c.WaitUntil("the device has no circuit", func() bool {
+				return c.Routers["edge-1"].Stats().IngressCircuits+c.Routers["edge-2"].Stats().IngressCircuits == 0
 			})
 			log.mutex.Lock()
 			defer log.mutex.Unlock()

@@ -32,9 +32,9 @@ func TestServicesFollowPolicy(t *testing.T) {
 	echo := sdk.Service{Name: "echo", Attributes: []string{"test"}}
 	expectView(1, echo)
 	policy := &apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: selectNames("device"), Services: selectNames("echo", "secret")}
-	expectView(c.apply(store.Put(policy)), echo, sdk.Service{Name: "secret"})
+	expectView(c.ApplyTransaction(store.Put(policy)).Index, echo, sdk.Service{Name: "secret"})
 	policy.Identities = selectNames("host")
-	expectView(c.apply(store.Put(policy)))
+	expectView(c.ApplyTransaction(store.Put(policy)).Index)
 }
 
 // TestFirstViewComesWithTheLogin stops the controller before the login returns.
@@ -43,7 +43,7 @@ func TestFirstViewComesWithTheLogin(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	device := c.newClient("device", sdk.WithLoginObserver(func(login sdk.Login) {
 		if login.Err == nil {
-			c.stopController()
+			c.StopControllers(0)
 		}
 	}))
 	if view, err := device.Services(c.newContext()); err != nil || len(view.Services) != 1 {
@@ -66,7 +66,7 @@ func TestSessionIsRefreshedBeforeExpiry(t *testing.T) {
 	if count := loginCount.Load(); count < 2 {
 		t.Fatalf("login_count=%d after Reauthenticate, expected 2", count)
 	}
-	c.waitUntil("the idle client has refreshed twice", func() bool { return loginCount.Load() >= 4 })
+	c.WaitUntil("the idle client has refreshed twice", func() bool { return loginCount.Load() >= 4 })
 	c.dialEcho(device)
 	_, _ = conn.Write([]byte("older than its token"))
 	c.expectData(conn, "older than its token")
@@ -78,11 +78,11 @@ func TestClientLeavesForbiddenRouter(t *testing.T) {
 	c.startEchoServer("host", "edge-4")
 	device := c.newClient("device", sdk.WithRouters("edge-1", "edge-2", "edge-3"))
 	older := c.dialEcho(device)
-	c.apply(store.Put(&apiv1.Policy{
+	c.ApplyTransaction(store.Put(&apiv1.Policy{
 		Name: "routers", Action: apiv1.Action_ACTION_USE_ROUTER, Identities: &apiv1.Selector{All: true}, Routers: selectNames("edge-3", "edge-4"),
 	}))
 	// The router's cache may allow dials until it hears of the change. None of them fails.
-	c.waitUntil("dials enter through edge-3", func() bool { return c.dialEcho(device).Route().Ingress == "edge-3" })
+	c.WaitUntil("dials enter through edge-3", func() bool { return c.dialEcho(device).Route().Ingress == "edge-3" })
 	_, _ = older.Write([]byte("moved"))
 	c.expectData(older, "moved")
 }
@@ -94,7 +94,7 @@ func TestIdleClientReconnects(t *testing.T) {
 	requireNoError(t, device.Connect(c.newContext()))
 	first := device.Router()
 	c.killNode(first)
-	c.waitUntil("the client has another router", func() bool { return device.Router() != first && device.Router() != "" })
+	c.WaitUntil("the client has another router", func() bool { return device.Router() != first && device.Router() != "" })
 }
 
 // TestIdentityFileIsMaintained starts a host with an old
@@ -103,16 +103,16 @@ func TestIdentityFileIsMaintained(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})
 	issuedAt := time.Now().Add(-pki.LeafLifetime / 2)
-	old, err := c.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.issueCredentials("host").ID, "host", c.nodes["host"].key, issuedAt)
+	old, err := c.Plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.issueDeviceCredentials("host").ID, "host", c.Keys["host"], issuedAt)
 	requireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "host.pem")
 	requireNoError(t, old.Save(path))
-	host, err := sdk.Open(c.newContext(), path, sdk.WithNetwork(c.newNetwork("host")), sdk.WithLogger(c.logger))
+	host, err := sdk.Open(c.newContext(), path, sdk.WithNetwork(c.newNetwork("host")), sdk.WithLogger(c.Logger))
 	requireNoError(t, err)
 	defer host.Close()
 	_, err = host.Listen(c.newContext(), "echo")
 	requireNoError(t, err)
-	c.waitUntil("the file has a new certificate and router addresses", func() bool {
+	c.WaitUntil("the file has a new certificate and router addresses", func() bool {
 		saved, err := pki.LoadCredentials(path)
 		requireNoError(t, err)
 		_, expiry, err := saved.ReadValidity()

@@ -40,7 +40,7 @@ func TestConnConformance(t *testing.T) {
 			})
 		})
 	}
-	c.waitUntil("every circuit is closed", func() bool { return c.nodes["edge-1"].router.Stats().IngressCircuits == 0 })
+	c.WaitUntil("every circuit is closed", func() bool { return c.Routers["edge-1"].Stats().IngressCircuits == 0 })
 }
 
 func TestConnEndings(t *testing.T) {
@@ -80,7 +80,7 @@ func TestConnEndings(t *testing.T) {
 	}
 
 	dialed, _ = c.connectPair(c.newClient("device"), listener)
-	c.apply(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_POLICY, Name: "dial"}}})
+	c.ApplyTransaction(&apiv1.Transaction{Deletes: []*apiv1.Reference{{Kind: apiv1.Kind_KIND_POLICY, Name: "dial"}}})
 	requireNoError(t, dialed.SetDeadline(time.Now().Add(testTimeout)))
 	if _, err := io.ReadAll(dialed); !errors.Is(err, sdk.ErrReset) || !errors.Is(err, sdk.ErrPermissionDenied) {
 		t.Errorf("after revocation: error=%v, expected ErrReset and ErrPermissionDenied", err)
@@ -114,7 +114,7 @@ func TestDialErrors(t *testing.T) {
 
 	// A service that has just lost its host is worth waiting for.
 	requireNoError(t, c.listen("host").Close())
-	c.waitUntil("a dial waits for its deadline", func() bool {
+	c.WaitUntil("a dial waits for its deadline", func() bool {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
 		_, err = device.Dial(ctx, "echo")
@@ -140,9 +140,9 @@ func setPrecedence(host string, precedence apiv1.Precedence) *apiv1.Transaction 
 func TestEarlyDataMovesAfterRejection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{plainTCP: true})
-	target, err := net.Listen("tcp", reserveAddress(t))
+	target, err := net.Listen("tcp", c.Host+":0")
 	requireNoError(t, err)
-	c.apply(store.Put(&apiv1.Terminator{
+	c.ApplyTransaction(store.Put(&apiv1.Terminator{
 		Name: "hosted", Service: "echo", Router: "edge-2", Target: target.Addr().String(), Precedence: apiv1.Precedence_PRECEDENCE_PREFERRED,
 	}))
 	device := c.newClient("device", sdk.WithRouters("edge-1"))
@@ -162,7 +162,7 @@ func TestEarlyDataMovesAfterRejection(t *testing.T) {
 func TestUnansweredEarlyDataStaysWithItsHost(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})
-	c.apply(setPrecedence("other-host", apiv1.Precedence_PRECEDENCE_STANDBY))
+	c.ApplyTransaction(setPrecedence("other-host", apiv1.Precedence_PRECEDENCE_STANDBY))
 	c.startEchoServer("host", "edge-3", "edge-4")
 	device := c.newClient("device", sdk.WithRouters("edge-1"))
 	c.dialEcho(device)

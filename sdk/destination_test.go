@@ -26,12 +26,12 @@ func TestAddressesReachWatchersAndListeners(t *testing.T) {
 		t.Fatalf("view=%+v, expected one service with no address", view)
 	}
 	expected := sdk.Service{Name: "echo", Addresses: []string{"10.20.0.0/24"}, Ports: []string{"udp/161"}}
-	index := c.apply(store.Put(&apiv1.Service{Name: expected.Name, Addresses: expected.Addresses, Ports: expected.Ports}))
+	index := c.ApplyTransaction(store.Put(&apiv1.Service{Name: expected.Name, Addresses: expected.Addresses, Ports: expected.Ports})).Index
 	if view := <-views; view.Index < index || !reflect.DeepEqual(view.Services, []sdk.Service{expected}) {
 		t.Errorf("view=%+v, expected %+v at index %d or later", view, expected, index)
 	}
-	c.waitUntil("the listener has the addresses", func() bool { return reflect.DeepEqual(listener.Service(), expected) })
-	if addresses := device.RouterAddresses(); !slices.Contains(addresses, c.nodes["c1"].address) || !slices.Contains(addresses, c.nodes["edge-4"].address) {
+	c.WaitUntil("the listener has the addresses", func() bool { return reflect.DeepEqual(listener.Service(), expected) })
+	if addresses := device.RouterAddresses(); !slices.Contains(addresses, c.ResolveAddress("c1")) || !slices.Contains(addresses, c.ResolveAddress("edge-4")) {
 		t.Errorf("addresses=%v, expected those of controllers and routers", addresses)
 	}
 	requireNoError(t, device.Close())
@@ -44,7 +44,7 @@ func TestManualAccept(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{})
 	identity := &apiv1.Identity{Name: "device", Attributes: []string{"dock"}}
-	c.apply(store.Put(identity))
+	c.ApplyTransaction(store.Put(identity))
 	listener, err := c.newClient("host").Listen(c.newContext(), "echo", sdk.WithManualAccept(), sdk.WithDatagrams())
 	requireNoError(t, err)
 	go func() {

@@ -15,7 +15,7 @@ import (
 )
 
 func (c *cluster) drainRouter(name string) {
-	c.apply(store.Put(&apiv1.Router{Name: name, Region: "east", Uplinks: transitNames, Draining: new(true)}))
+	c.ApplyTransaction(store.Put(&apiv1.Router{Name: name, Region: "east", Uplinks: transitNames, Draining: new(true)}))
 }
 
 // TestStreamsSurviveFaults injects one fault while data flows in both directions
@@ -38,19 +38,19 @@ func TestStreamsSurviveFaults(t *testing.T) {
 		},
 		"host paused": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.addFault(faultnet.Pause, "host", 4*time.Second) },
 		"ingress paused with no controller": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) {
-			c.stopController()
+			c.StopControllers(0)
 			c.addFault(faultnet.Pause, "edge-1", 2*time.Second)
 		},
 		"roaming": func(c *cluster, device *sdk.Client, conn *sdk.Conn) {
 			for _, router := range []string{"edge-2", "edge-1", "edge-2"} {
 				requireNoError(c, device.Roam(c.newContext(), router))
-				c.waitUntil("the stream enters through "+router, func() bool { return conn.Route().Ingress == router })
+				c.WaitUntil("the stream enters through "+router, func() bool { return conn.Route().Ingress == router })
 			}
-			c.waitUntil("edge-1 has no circuit", func() bool { return c.nodes["edge-1"].router.Stats().IngressCircuits == 0 })
+			c.WaitUntil("edge-1 has no circuit", func() bool { return c.Routers["edge-1"].Stats().IngressCircuits == 0 })
 		},
 		"ingress drained": func(c *cluster, _ *sdk.Client, conn *sdk.Conn) {
 			c.drainRouter("edge-1")
-			c.waitUntil("the stream enters through edge-2", func() bool { return conn.Route().Ingress == "edge-2" })
+			c.WaitUntil("the stream enters through edge-2", func() bool { return conn.Route().Ingress == "edge-2" })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -147,7 +147,7 @@ func TestListenerFollowsRouters(t *testing.T) {
 	expectRouters := func(names ...string) {
 		t.Helper()
 		start := time.Now()
-		c.waitUntil("the listener is bound through the expected routers", func() bool { return slices.Equal(server.Routers(), names) })
+		c.WaitUntil("the listener is bound through the expected routers", func() bool { return slices.Equal(server.Routers(), names) })
 		t.Logf("bound through %v after %s", names, time.Since(start))
 		c.dialEcho(device)
 	}
@@ -161,7 +161,7 @@ func TestListenerFollowsRouters(t *testing.T) {
 
 	open := c.dialEcho(device)
 	requireNoError(t, server.Close())
-	c.waitUntil("the listener is unbound", func() bool { return len(server.Routers()) == 0 })
+	c.WaitUntil("the listener is unbound", func() bool { return len(server.Routers()) == 0 })
 	_, _ = open.Write([]byte("after Close"))
 	c.expectData(open, "after Close")
 }

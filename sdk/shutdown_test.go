@@ -40,7 +40,7 @@ func TestAbandonedListenLeavesNoTerminator(t *testing.T) {
 		t.Fatalf("Listen: error=%v, expected the context's", err)
 	}
 	time.Sleep(5 * roundTrip)
-	c.waitUntil("the service has no terminator", func() bool {
+	c.WaitUntil("the service has no terminator", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		_, err := device.Dial(ctx, "echo")

@@ -70,7 +70,7 @@ func (c *slowConn) Write(data []byte) (int, error) {
 }
 
 func (c *cluster) newSlowClient(name string, network *slowNetwork, routers ...string) *sdk.Client {
-	created := sdk.New(c.issueCredentials(name), sdk.WithNetwork(network), sdk.WithRouters(routers...), sdk.WithLogger(c.logger))
+	created := sdk.New(c.issueDeviceCredentials(name), sdk.WithNetwork(network), sdk.WithRouters(routers...), sdk.WithLogger(c.Logger))
 	c.Cleanup(func() { _ = created.Close() })
 	return created
 }
@@ -117,9 +117,9 @@ func TestHostKeepsItsRoutersOnAThinUplink(t *testing.T) {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	for _, name := range []string{"edge-3", "edge-4"} {
-		first := slices.Index(network.dialed, c.nodes[name].address)
-		if first < 0 || slices.Contains(network.dialed[first+1:], c.nodes[name].address) {
-			t.Errorf("dialed %v, expected one dial of %s at %s", network.dialed, name, c.nodes[name].address)
+		first := slices.Index(network.dialed, c.ResolveAddress(name))
+		if first < 0 || slices.Contains(network.dialed[first+1:], c.ResolveAddress(name)) {
+			t.Errorf("dialed %v, expected one dial of %s at %s", network.dialed, name, c.ResolveAddress(name))
 		}
 	}
 }

@@ -15,30 +15,31 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // isBlocked reads committed state, and needs quorum.
 func (c *testCluster) isBlocked(name string) bool {
-	c.t.Helper()
-	return retryTransient(c.t, func(ctx context.Context) (*apiv1.ListResponse, error) {
-		return c.admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: name, Linearizable: true})
+	c.Helper()
+	return testcluster.RetryTransient(c, func(ctx context.Context) (*apiv1.ListResponse, error) {
+		return c.Admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: name, Linearizable: true})
 	}).Objects[0].GetIdentity().GetBlocked()
 }
 
 func (c *testCluster) waitUntilBlocksSettle() {
-	c.t.Helper()
-	waitUntil(c.t, "no block is pending", func() bool {
-		return !slices.ContainsFunc(c.controllers, func(running *controller.Controller) bool { return len(running.Status().PendingBlocks) > 0 })
+	c.Helper()
+	c.WaitUntil("no block is pending", func() bool {
+		return !slices.ContainsFunc(c.Controllers, func(running *controller.Controller) bool { return len(running.Status().PendingBlocks) > 0 })
 	})
 }
 
 // blockAt returns once the controllers of caller have saved a pending block of name.
 func (c *testCluster) blockAt(caller *apiclient.Client, name string) {
-	c.t.Helper()
-	waitUntil(c.t, "the block is saved", func() bool {
-		response, err := caller.Block(c.t.Context(), name)
+	c.Helper()
+	c.WaitUntil("the block is saved", func() bool {
+		response, err := caller.Block(c.Context(), name)
 		return err == nil && !response.Committed && len(response.Unsaved) == 0
 	})
 }
@@ -47,17 +48,17 @@ func TestLogRefusesThePendingBlockOfARemovedAdmin(t *testing.T) {
 	c := startCluster(t, 3)
 	c.startNetwork() // The router vouches for the restarted majority.
 	removed := c.connect(c.enroll(&apiv1.Identity{Name: "removed", Admin: new(true)}), 2)
-	c.putObjects(&apiv1.Identity{Name: "scanner"}, &apiv1.Identity{Name: "stolen"})
-	remaining := c.connect(c.plan.Admin, 2)
+	c.PutObjects(&apiv1.Identity{Name: "scanner"}, &apiv1.Identity{Name: "stolen"})
+	remaining := c.connect(c.Plan.Admin, 2)
 	c.waitForReplication()
 	// The deletion precedes the blocks, because the router would carry an earlier block to the majority first.
-	c.stopControllers(2)
-	c.deleteObject(apiv1.Kind_KIND_IDENTITY, "removed")
-	c.stopControllers(0, 1)
-	c.startController(2, controller.Options{})
+	c.StopControllers(2)
+	c.DeleteObject(apiv1.Kind_KIND_IDENTITY, "removed")
+	c.StopControllers(0, 1)
+	c.StartController(2, controller.Options{})
 	c.blockAt(removed, "scanner")
 	c.blockAt(remaining, "stolen")
-	c.startAll()
+	c.StartControllers()
 	c.waitUntilBlocksSettle()
 	if scanner, stolen := c.isBlocked("scanner"), c.isBlocked("stolen"); scanner || !stolen {
 		t.Errorf("blocked: scanner=%t stolen=%t, expected only the block of the remaining admin", scanner, stolen)
@@ -81,47 +82,47 @@ func (n gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error
 func TestReturningControllerAsksForBlocksBeforeItServes(t *testing.T) {
 	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
 	var isHolderCut atomic.Bool
-	c.startController(2, controller.Options{Network: gatedNetwork{isCut: &isHolderCut}})
-	c.startAll()
+	c.StartController(2, controller.Options{Network: gatedNetwork{isCut: &isHolderCut}})
+	c.StartControllers()
 	c.startNetwork() // The router vouches for the restarted majority.
 	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}), 0)
 	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
 	c.loseQuorum(0, 1)
-	c.blockAt(c.admin, "scanner")
-	c.blockAt(c.admin, "blocked")
+	c.blockAt(c.Admin, "scanner")
+	c.blockAt(c.Admin, "blocked")
 	isHolderCut.Store(true)
 
-	c.startController(0, controller.Options{})
-	c.startController(1, controller.Options{})
-	waitUntil(t, "both callers get a final answer", func() bool {
+	c.StartController(0, controller.Options{})
+	c.StartController(1, controller.Options{})
+	testcluster.WaitUntil(t, "both callers get a final answer", func() bool {
 		loginError, unblockError := discard(device.Login(ctx, "")), discard(blockedAdmin.Unblock(ctx, "scanner"))
 		if loginError == nil || unblockError == nil {
 			t.Fatalf("login error=%v unblock error=%v, expected both to fail", loginError, unblockError)
 		}
 		return errors.Is(loginError, apierror.PermissionDenied) && errors.Is(unblockError, apierror.PermissionDenied)
 	})
-	waitUntil(t, "both blocks are committed", func() bool { return c.isBlocked("scanner") && c.isBlocked("blocked") })
+	testcluster.WaitUntil(t, "both blocks are committed", func() bool { return c.isBlocked("scanner") && c.isBlocked("blocked") })
 }
 
 // TestControllerAsksForBlocksWhenQuorumReturns restarts nothing after the block.
 func TestControllerAsksForBlocksWhenQuorumReturns(t *testing.T) {
 	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
 	var isMajorityCut, isHolderCut atomic.Bool
-	c.startAll()
+	c.StartControllers()
 	c.startNetwork() // The router vouches for the restarted majority.
 	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
 	c.waitForReplication()
-	c.stopControllers(0, 1, 2)
+	c.StopControllers(0, 1, 2)
 	isMajorityCut.Store(true)
 	isHolderCut.Store(true)
 	for index, isCut := range []*atomic.Bool{&isMajorityCut, &isMajorityCut, &isHolderCut} {
-		c.startController(index, controller.Options{Network: gatedNetwork{isCut: isCut}})
+		c.StartController(index, controller.Options{Network: gatedNetwork{isCut: isCut}})
 	}
-	c.blockAt(c.connect(c.plan.Admin, 2), "blocked")
-	waitUntil(t, "the first controller has made its first exchange", func() bool { return c.controllers[0].Lease().Ready })
+	c.blockAt(c.connect(c.Plan.Admin, 2), "blocked")
+	testcluster.WaitUntil(t, "the first controller has made its first exchange", func() bool { return c.Controllers[0].Lease().Ready })
 
 	isMajorityCut.Store(false)
-	for deadline := time.Now().Add(waitTimeout); ; {
+	for deadline := time.Now().Add(testcluster.WaitTimeout); ; {
 		_, err := blockedAdmin.Apply(ctx, &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "late"})})
 		if err == nil || errors.Is(err, apierror.PermissionDenied) || time.Now().After(deadline) {
 			requireCode(t, "write by the blocked admin", err, apierror.PermissionDenied)
@@ -134,37 +135,37 @@ func TestRestoreKeepsThePendingBlocksOfEveryReachableController(t *testing.T) {
 	c, ctx := newCluster(t, 5, bootstrap.Plan{}), t.Context()
 	var isCut atomic.Bool
 	for index := range 2 {
-		c.startController(index, controller.Options{Network: gatedNetwork{isCut: &isCut}})
+		c.StartController(index, controller.Options{Network: gatedNetwork{isCut: &isCut}})
 	}
-	c.startAll()
+	c.StartControllers()
 	names := []string{"first", "second"}
-	c.putObjects(&apiv1.Identity{Name: names[0]}, &apiv1.Identity{Name: names[1]})
+	c.PutObjects(&apiv1.Identity{Name: names[0]}, &apiv1.Identity{Name: names[1]})
 	c.loseQuorum(2, 3, 4)
 	isCut.Store(true)
 	for index, name := range names {
-		c.blockAt(c.connect(c.plan.Admin, index), name)
+		c.blockAt(c.connect(c.Plan.Admin, index), name)
 	}
 	var backup bytes.Buffer
-	requireCode(t, "backup", c.admin.Backup(ctx, &backup), 0)
-	c.stopControllers(0, 1)
+	requireCode(t, "backup", c.Admin.Backup(ctx, &backup), 0)
+	c.StopControllers(0, 1)
 
-	config := c.loadConfig(0)
+	config := c.LoadConfig(0)
 	config.DataDirectory = t.TempDir()
 	must(bootstrap.Restore(config, &backup, 0))
-	c.startController(0, controller.Options{Config: config})
-	waitUntil(t, "both blocks are committed", func() bool { return c.isBlocked(names[0]) && c.isBlocked(names[1]) })
+	c.StartController(0, controller.Options{Config: config})
+	testcluster.WaitUntil(t, "both blocks are committed", func() bool { return c.isBlocked(names[0]) && c.isBlocked(names[1]) })
 }
 
 func TestBlockReportsWhetherASecondRegionHasIt(t *testing.T) {
 	c := startCluster(t, 5)
-	c.putObjects(&apiv1.Identity{Name: "first"}, &apiv1.Identity{Name: "second"})
-	waitUntil(t, "a block is region durable", func() bool {
-		response, _ := c.admin.Block(t.Context(), "first")
+	c.PutObjects(&apiv1.Identity{Name: "first"}, &apiv1.Identity{Name: "second"})
+	testcluster.WaitUntil(t, "a block is region durable", func() bool {
+		response, _ := c.Admin.Block(t.Context(), "first")
 		return response.GetRegionDurable()
 	})
-	c.stopControllers(3, 4)
-	waitUntil(t, "a block commits in one region", func() bool {
-		response, _ := c.admin.Block(t.Context(), "second")
+	c.StopControllers(3, 4)
+	testcluster.WaitUntil(t, "a block commits in one region", func() bool {
+		response, _ := c.Admin.Block(t.Context(), "second")
 		if response.GetRegionDurable() {
 			t.Fatalf("response = %v, expected region_durable=false", response)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -26,7 +27,7 @@ func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
 	if err := credentials.Save(deviceFile); err != nil {
 		t.Fatal(err)
 	}
-	admin := c.newHTTPClient(c.files.AdminIdentity)
+	admin := c.newHTTPClient(c.Files.AdminIdentity)
 	refusedClients := map[int]*http.Client{http.StatusUnauthorized: c.newHTTPClient(""), http.StatusForbidden: c.newHTTPClient(deviceFile)}
 	for path, expectedText := range map[string]string{
 		"": "<title>Holdfast", "main.js": "pollRoute", "data/status": `"c1"`, "data/history": `"c1"`, "data/network": `"c1"`,
@@ -64,31 +65,31 @@ func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
 
 func TestConsoleFollowsLeaseTableWithoutQuorum(t *testing.T) {
 	c := newCluster(t, 3, bootstrap.Plan{SessionTTL: store.MinLimit, MaxIsolation: store.MinLimit})
-	c.startAll()
+	c.StartControllers()
 	c.startNetwork()
 	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}), 2)
 	readHistories := func() []*apiv1.ControllerHistory {
-		return must(c.admin.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})).Histories
+		return must(c.Admin.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})).Histories
 	}
-	waitUntil(t, "all controllers report a sample", func() bool {
+	testcluster.WaitUntil(t, "all controllers report a sample", func() bool {
 		return len(slices.DeleteFunc(readHistories(), func(history *apiv1.ControllerHistory) bool { return len(history.Samples) == 0 })) == 3
 	})
-	retryTransient(t, func(ctx context.Context) (*apiv1.LoginResponse, error) {
+	testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.LoginResponse, error) {
 		return device.Login(ctx, "")
 	})
 	c.loseQuorum(0, 1)
 
-	network := must(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
+	network := must(c.Admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
 	if network.Controller != "c3" || network.Regions[0].OnlineEdgeCount != 1 || network.UnhostedServiceCount != 1 {
 		t.Errorf("network = %v, expected c3 to report one online edge router and one service that was never hosted", network)
 	}
 	search := &apiv1.SearchRequest{Query: "echo"}
-	if groups := must(c.admin.Search(t.Context(), search)).Groups; groups[1].MatchCount != 1 {
+	if groups := must(c.Admin.Search(t.Context(), search)).Groups; groups[1].MatchCount != 1 {
 		t.Errorf("groups = %v, expected one service", groups)
 	}
 
-	waitUntil(t, "search is refused", func() bool { return errors.Is(discard(c.admin.Search(t.Context(), search)), apierror.LeaseExpired) })
-	requireCode(t, "network", discard(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{})), apierror.LeaseExpired)
+	testcluster.WaitUntil(t, "search is refused", func() bool { return errors.Is(discard(c.Admin.Search(t.Context(), search)), apierror.LeaseExpired) })
+	requireCode(t, "network", discard(c.Admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{})), apierror.LeaseExpired)
 	samples := readHistories()[0].Samples
 	hasLogin := slices.ContainsFunc(samples, func(sample *apiv1.HistorySample) bool { return sample.Login.SuccessesPerSecond > 0 })
 	if !hasLogin || samples[len(samples)-1].Quorum {
@@ -98,7 +99,7 @@ func TestConsoleFollowsLeaseTableWithoutQuorum(t *testing.T) {
 
 func TestConsoleClientLearnsMembers(t *testing.T) {
 	c := startCluster(t, 3)
-	credentials, identityFile := must(pki.LoadCredentials(c.files.AdminIdentity)), filepath.Join(t.TempDir(), "admin.pem")
+	credentials, identityFile := must(pki.LoadCredentials(c.Files.AdminIdentity)), filepath.Join(t.TempDir(), "admin.pem")
 	credentials.Controllers = credentials.Controllers[:1]
 	if err := credentials.Save(identityFile); err != nil {
 		t.Fatal(err)
@@ -106,7 +107,7 @@ func TestConsoleClientLearnsMembers(t *testing.T) {
 	api := must(apiclient.Open(identityFile, apiclient.Options{}))
 	defer api.Close()
 	// Another process changes the file while the client is open.
-	renewed := must(c.admin.RenewCertificate(t.Context()))
+	renewed := must(c.Admin.RenewCertificate(t.Context()))
 	renewed.Controllers = credentials.Controllers
 	if err := renewed.Save(identityFile); err != nil {
 		t.Fatal(err)
@@ -119,7 +120,7 @@ func TestConsoleClientLearnsMembers(t *testing.T) {
 		}
 		cancel()
 	})
-	waitUntil(t, "the client reaches all controllers", func() bool {
+	testcluster.WaitUntil(t, "the client reaches all controllers", func() bool {
 		return len(must(api.GetHistory(t.Context(), &apiv1.GetHistoryRequest{})).Histories) == 3
 	})
 	if stored := must(pki.LoadCredentials(identityFile)); len(stored.Controllers) != 3 || !reflect.DeepEqual(stored.Chain, renewed.Chain) {

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultfs"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -38,9 +39,9 @@ func TestLoginsMakeNoDiskWriteAndNoPeerCall(t *testing.T) {
 	const loginCount = 200
 	c, ctx := newCluster(t, 5, bootstrap.Plan{}), t.Context()
 	disk, network := must(faultfs.New(t.TempDir())), &stallingNetwork{release: ctx.Done()}
-	c.startController(4, controller.Options{FS: disk, Network: network})
+	c.StartController(4, controller.Options{FS: disk, Network: network})
 	defer disk.SetCondition(faultfs.Condition{})
-	c.startAll()
+	c.StartControllers()
 	c.startNetwork()
 	credentials := c.enroll(&apiv1.Identity{Name: "scanner"})
 	c.waitForReplication()
@@ -54,7 +55,7 @@ func TestLoginsMakeNoDiskWriteAndNoPeerCall(t *testing.T) {
 	c.loseQuorum(0, 1, 2, 3)
 	readCounts := func() [2]uint64 { return [2]uint64{disk.ChangeCount(), network.dialCount.Load()} }
 	var before [2]uint64
-	waitUntil(t, "all background work is blocked", func() bool {
+	testcluster.WaitUntil(t, "all background work is blocked", func() bool {
 		before = readCounts()
 		time.Sleep(3 * time.Second)
 		return readCounts() == before
@@ -62,7 +63,7 @@ func TestLoginsMakeNoDiskWriteAndNoPeerCall(t *testing.T) {
 
 	var routedCount atomic.Int64
 	direct := c.connect(credentials)
-	device := sdk.New(credentials, sdk.WithLogger(c.logger), sdk.WithLoginObserver(func(sdk.Login) { routedCount.Add(1) }))
+	device := sdk.New(credentials, sdk.WithLogger(c.Logger), sdk.WithLoginObserver(func(sdk.Login) { routedCount.Add(1) }))
 	defer device.Close()
 	var logins errgroup.Group
 	logins.SetLimit(8)

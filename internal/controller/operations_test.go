@@ -18,19 +18,20 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 func (c *testCluster) openSDK(credentials *pki.Credentials) *sdk.Client {
-	device := sdk.New(credentials, sdk.WithLogger(c.logger))
-	c.t.Cleanup(func() { _ = device.Close() })
+	device := sdk.New(credentials, sdk.WithLogger(c.Logger))
+	c.Cleanup(func() { _ = device.Close() })
 	return device
 }
 
 // startEchoHost returns once every running controller knows the terminator.
 func (c *testCluster) startEchoHost(credentials *pki.Credentials) {
-	listener := must(c.openSDK(credentials).Listen(c.t.Context(), "echo"))
+	listener := must(c.openSDK(credentials).Listen(c.Context(), "echo"))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			go func() {
@@ -39,15 +40,15 @@ func (c *testCluster) startEchoHost(credentials *pki.Credentials) {
 			}()
 		}
 	}()
-	for index, running := range c.controllers {
+	for index, running := range c.Controllers {
 		if running != nil {
-			reader := c.connect(c.plan.Admin, index)
-			waitUntil(c.t, "the terminator is online", func() bool { return findTerminator(c.t, reader).GetOnline() })
+			reader := c.connect(c.Plan.Admin, index)
+			c.WaitUntil("the terminator is online", func() bool { return findTerminator(c, reader).GetOnline() })
 		}
 	}
 }
 
-func findTerminator(t *testing.T, reader *apiclient.Client) *apiv1.TerminatorStatus {
+func findTerminator(t testing.TB, reader *apiclient.Client) *apiv1.TerminatorStatus {
 	if listed := must(reader.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{})); len(listed.Terminators) == 1 {
 		return listed.Terminators[0]
 	}
@@ -56,11 +57,11 @@ func findTerminator(t *testing.T, reader *apiclient.Client) *apiv1.TerminatorSta
 
 func dialEcho(t *testing.T, device *sdk.Client) *sdk.Conn {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	conn, err := device.DialEarly(ctx, "echo", []byte("x"))
 	if err == nil {
-		_ = conn.SetReadDeadline(time.Now().Add(waitTimeout))
+		_ = conn.SetReadDeadline(time.Now().Add(testcluster.WaitTimeout))
 		_, err = io.ReadFull(conn, make([]byte, 1))
 	}
 	if err != nil {
@@ -83,17 +84,17 @@ func TestExplainNamesOfflineHosts(t *testing.T) {
 	c.startNetwork()
 	c.enroll(&apiv1.Identity{Name: "scanner"})
 	listener := must(c.openSDK(c.enroll(&apiv1.Identity{Name: "host"})).Listen(ctx, "echo"))
-	waitUntil(t, "the terminator is committed", func() bool {
-		terminator := findTerminator(t, c.admin)
+	testcluster.WaitUntil(t, "the terminator is committed", func() bool {
+		terminator := findTerminator(t, c.Admin)
 		return terminator.GetOnline() && !terminator.Provisional
 	})
 	if err := listener.Close(); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "the terminator is offline", func() bool { return !findTerminator(t, c.admin).GetOnline() })
+	testcluster.WaitUntil(t, "the terminator is offline", func() bool { return !findTerminator(t, c.Admin).GetOnline() })
 	const expected = "no terminator is online: host host is connected to router edge, but has withdrawn the service"
-	waitUntil(t, "explain says: "+expected, func() bool {
-		return slices.ContainsFunc(must(c.admin.Explain(ctx, "scanner", "echo")).Steps, func(step *apiv1.ExplainStep) bool { return step.Detail == expected && !step.Passed })
+	testcluster.WaitUntil(t, "explain says: "+expected, func() bool {
+		return slices.ContainsFunc(must(c.Admin.Explain(ctx, "scanner", "echo")).Steps, func(step *apiv1.ExplainStep) bool { return step.Detail == expected && !step.Passed })
 	})
 }
 
@@ -102,36 +103,36 @@ func TestRuntimeStateWithoutQuorum(t *testing.T) {
 	c.startNetwork()
 	host, scanner := c.enroll(&apiv1.Identity{Name: "host"}), c.enroll(&apiv1.Identity{Name: "scanner"})
 	c.loseQuorum(0, 1)
-	if explanation := must(c.admin.Explain(ctx, "scanner", "echo")); !explanation.Allowed || !slices.Equal(listFailedSteps(explanation), []string{"presence", "terminator", "path"}) {
+	if explanation := must(c.Admin.Explain(ctx, "scanner", "echo")); !explanation.Allowed || !slices.Equal(listFailedSteps(explanation), []string{"presence", "terminator", "path"}) {
 		t.Errorf("explanation with no host = %v", explanation)
 	}
 	c.startEchoHost(host)
-	if terminator := findTerminator(t, c.admin); !terminator.Provisional || terminator.Host != "host" || terminator.Router != "edge" {
+	if terminator := findTerminator(t, c.Admin); !terminator.Provisional || terminator.Host != "host" || terminator.Router != "edge" {
 		t.Errorf("terminator = %v, expected a provisional one", terminator)
 	}
 	dialEcho(t, c.openSDK(scanner))
-	waitUntil(t, "the scanner can connect", func() bool {
-		explanation := must(c.admin.Explain(ctx, "scanner", "echo"))
+	testcluster.WaitUntil(t, "the scanner can connect", func() bool {
+		explanation := must(c.Admin.Explain(ctx, "scanner", "echo"))
 		return explanation.Connectable && slices.Equal(explanation.Policies, []string{"dial"})
 	})
 	var circuits []*apiv1.CircuitStatus
-	waitUntil(t, "the ingress has reported the circuit", func() bool {
-		circuits = must(c.admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{})).Circuits
+	testcluster.WaitUntil(t, "the ingress has reported the circuit", func() bool {
+		circuits = must(c.Admin.ListCircuits(ctx, &apiv1.ListRuntimeRequest{})).Circuits
 		return len(circuits) > 0
 	})
 	if len(circuits) != 1 || circuits[0].Owner != "c3" || circuits[0].Service != "echo" || !slices.Equal(circuits[0].Path, []string{"edge"}) {
 		t.Errorf("circuits = %v", circuits)
 	}
-	scraped := sendHTTP(t, http.DefaultClient, "http://"+c.controllers[2].MetricsAddress()+"/metrics", nil).body
+	scraped := sendHTTP(t, http.DefaultClient, "http://"+c.Controllers[2].MetricsAddress()+"/metrics", nil).body
 	for _, line := range []string{"holdfast_quorum 0", "holdfast_circuits 1", `holdfast_service_terminators_online{service="echo"} 1`} {
 		if !strings.Contains(scraped, "\n"+line+"\n") {
 			t.Errorf("metrics lack %q in:\n%s", line, scraped)
 		}
 	}
 
-	c.startAll()
-	waitUntil(t, "the terminator is committed", func() bool {
-		terminator := findTerminator(t, c.admin)
+	c.StartControllers()
+	testcluster.WaitUntil(t, "the terminator is committed", func() bool {
+		terminator := findTerminator(t, c.Admin)
 		return terminator.GetOnline() && !terminator.Provisional
 	})
 }
@@ -144,60 +145,60 @@ func TestBlockWithoutQuorum(t *testing.T) {
 	conn := dialEcho(t, c.openSDK(scanner))
 	requireLogin := func(index int, expected apierror.Code) {
 		t.Helper()
-		waitUntil(t, "the controller is ready", func() bool { return c.controllers[index].Lease().Ready })
+		testcluster.WaitUntil(t, "the controller is ready", func() bool { return c.Controllers[index].Lease().Ready })
 		requireCode(t, "login", discard(c.connect(scanner, index).Login(ctx, "")), expected)
 	}
 	// An unblock from before the block must not lift it.
-	retryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.admin.Unblock(ctx, "scanner") })
+	testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.Admin.Unblock(ctx, "scanner") })
 	c.loseQuorum(0, 1, 2)
 
-	if response := must(c.connect(c.plan.Admin, 3).Block(ctx, "scanner")); response.Committed || !slices.Contains(response.Controllers, "c4") {
+	if response := must(c.connect(c.Plan.Admin, 3).Block(ctx, "scanner")); response.Committed || !slices.Contains(response.Controllers, "c4") {
 		t.Fatalf("response = %v, expected an uncommitted block", response)
 	}
-	waitUntil(t, "the block spreads and is saved", func() bool {
-		response := must(c.connect(c.plan.Admin, 3).Block(ctx, "scanner"))
+	testcluster.WaitUntil(t, "the block spreads and is saved", func() bool {
+		response := must(c.connect(c.Plan.Admin, 3).Block(ctx, "scanner"))
 		return len(response.Controllers) == 2 && len(response.Unsaved) == 0
 	})
-	_ = conn.SetReadDeadline(time.Now().Add(waitTimeout))
+	_ = conn.SetReadDeadline(time.Now().Add(testcluster.WaitTimeout))
 	requireCode(t, "read on the live circuit", discard(conn.Read(make([]byte, 1))), apierror.PermissionDenied)
 
-	c.stopControllers(3, 4)
-	c.startController(3, controller.Options{})
-	if pending := c.controllers[3].Status().PendingBlocks; !slices.Equal(pending, []string{"scanner"}) {
+	c.StopControllers(3, 4)
+	c.StartController(3, controller.Options{})
+	if pending := c.Controllers[3].Status().PendingBlocks; !slices.Equal(pending, []string{"scanner"}) {
 		t.Fatalf("pending blocks after a restart = %q", pending)
 	}
 	requireLogin(3, apierror.PermissionDenied)
 
 	// c5 stays down, and keeps its pending block through the commit and the unblock.
 	for index := range 3 {
-		c.startController(index, controller.Options{})
+		c.StartController(index, controller.Options{})
 	}
-	waitUntil(t, "the block is committed", func() bool {
-		listed, err := c.admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "scanner", Linearizable: true})
+	testcluster.WaitUntil(t, "the block is committed", func() bool {
+		listed, err := c.Admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "scanner", Linearizable: true})
 		return err == nil && listed.Objects[0].GetIdentity().GetBlocked()
 	})
-	retryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.admin.Unblock(ctx, "scanner") })
-	c.startAll()
-	waitUntil(t, "no block is pending", func() bool {
-		return !slices.ContainsFunc(c.controllers, func(running *controller.Controller) bool { return len(running.Status().PendingBlocks) > 0 })
+	testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.ApplyResponse, error) { return c.Admin.Unblock(ctx, "scanner") })
+	c.StartControllers()
+	testcluster.WaitUntil(t, "no block is pending", func() bool {
+		return !slices.ContainsFunc(c.Controllers, func(running *controller.Controller) bool { return len(running.Status().PendingBlocks) > 0 })
 	})
-	c.putObjects(&apiv1.Service{Name: "barrier"})
+	c.PutObjects(&apiv1.Service{Name: "barrier"})
 	c.waitForReplication()
-	for index := range c.controllers {
+	for index := range c.Controllers {
 		requireLogin(index, 0)
 	}
 }
 
 func TestAuditFile(t *testing.T) {
 	c, ctx := newCluster(t, 1, bootstrap.Plan{}), t.Context()
-	config := c.loadConfig(0)
+	config := c.LoadConfig(0)
 	config.AuditFile = filepath.Join(t.TempDir(), "audit.jsonl")
-	c.startController(0, controller.Options{Config: config})
-	c.startAll()
+	c.StartController(0, controller.Options{Config: config})
+	c.StartControllers()
 	device := c.connect(c.enroll(&apiv1.Identity{Name: "scanner"}))
 	session := must(device.Login(ctx, ""))
 	requireCode(t, "status", discard(device.GetStatus(ctx)), apierror.PermissionDenied)
-	c.stopControllers(0)
+	c.StopControllers(0)
 
 	content := must(os.ReadFile(config.AuditFile))
 	var events []string
@@ -221,12 +222,12 @@ func TestRollingRestartFailsNoConnect(t *testing.T) {
 	c.startNetwork()
 	c.startEchoHost(c.enroll(&apiv1.Identity{Name: "host"}))
 	device := c.openSDK(c.enroll(&apiv1.Identity{Name: "scanner"}))
-	for index, running := range c.controllers {
-		name := c.describeMember(index).Name
-		retryTransient(t, func(ctx context.Context) (*apiv1.TransferLeaderResponse, error) {
-			return c.admin.TransferLeader(ctx, name)
+	for index, running := range c.Controllers {
+		name := c.DescribeMember(index).Name
+		testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.TransferLeaderResponse, error) {
+			return c.Admin.TransferLeader(ctx, name)
 		})
-		waitUntil(t, "the controller leads all members", func() bool {
+		testcluster.WaitUntil(t, "the controller leads all members", func() bool {
 			status := running.Status()
 			return status.Leader == name && status.FailureTolerance == 1
 		})
@@ -243,53 +244,53 @@ func TestRollingRestartFailsNoConnect(t *testing.T) {
 			}
 			_ = dialEcho(t, device).Close()
 		}
-		if after := c.controllers[(index+1)%3].Status().Term; after <= term {
+		if after := c.Controllers[(index+1)%3].Status().Term; after <= term {
 			t.Errorf("term = %d when %s had shut down, expected a handover above %d", after, name, term)
 		}
-		c.stopControllers(index)
-		c.startAll()
+		c.StopControllers(index)
+		c.StartControllers()
 	}
 }
 
 func TestRecoverThroughLocalSocket(t *testing.T) {
 	c, ctx := startCluster(t, 3), t.Context()
-	c.putObjects(&apiv1.Service{Name: "before"})
-	dataDirectory, request := c.files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}}
+	c.PutObjects(&apiv1.Service{Name: "before"})
+	dataDirectory, request := c.Files.Controllers[2].DataDirectory, &apiv1.RecoverRequest{Survivors: []string{"c3"}}
 	if _, err := apiclient.Recover(ctx, dataDirectory, request); err == nil {
 		t.Fatal("recovery succeeded while a leader was reachable")
 	}
 	c.loseQuorum(0, 1)
 	var planned *apiv1.RecoverResponse
-	waitUntil(t, "a dry run is accepted", func() bool {
+	testcluster.WaitUntil(t, "a dry run is accepted", func() bool {
 		planned, _ = apiclient.Recover(ctx, dataDirectory, &apiv1.RecoverRequest{Survivors: request.Survivors, DryRun: true})
 		return planned != nil
 	})
-	if epoch := c.controllers[2].Status().ClusterEpoch; epoch != 0 || !slices.Equal(planned.Removed, []string{"c1", "c2"}) {
+	if epoch := c.Controllers[2].Status().ClusterEpoch; epoch != 0 || !slices.Equal(planned.Removed, []string{"c1", "c2"}) {
 		t.Fatalf("after a dry run: epoch = %d, plan = %v", epoch, planned)
 	}
 	must(apiclient.Recover(ctx, dataDirectory, request))
-	if written := c.putObjects(&apiv1.Service{Name: "after"}); written.Index < 1<<40 || !hasObject(t, c.admin, apiv1.Kind_KIND_SERVICE, "before") {
+	if written := c.PutObjects(&apiv1.Service{Name: "after"}); written.Index < 1<<40 || !hasObject(t, c.Admin, apiv1.Kind_KIND_SERVICE, "before") {
 		t.Errorf("index = %d, expected epoch 1 and the earlier write", written.Index)
 	}
 }
 
 func TestBackupWithoutQuorumRestores(t *testing.T) {
 	c := startCluster(t, 3)
-	written := c.putObjects(&apiv1.Service{Name: "saved"})
+	written := c.PutObjects(&apiv1.Service{Name: "saved"})
 	c.loseQuorum(0, 1)
 	var backup bytes.Buffer
-	if err := c.admin.Backup(t.Context(), &backup); err != nil {
+	if err := c.Admin.Backup(t.Context(), &backup); err != nil {
 		t.Fatal(err)
 	}
 	if info := must(bootstrap.VerifyBackup(bytes.NewReader(backup.Bytes()))); info.Index < written.Index {
 		t.Errorf("backup index = %d, expected at least %d", info.Index, written.Index)
 	}
-	c.stopControllers(2)
-	config := c.loadConfig(2)
+	c.StopControllers(2)
+	config := c.LoadConfig(2)
 	config.DataDirectory = filepath.Join(t.TempDir(), strings.Repeat("long-", 30))
 	must(bootstrap.Restore(config, &backup, 0))
-	c.startController(2, controller.Options{Config: config})
-	if !hasObject(t, c.admin, apiv1.Kind_KIND_SERVICE, "saved") {
+	c.StartController(2, controller.Options{Config: config})
+	if !hasObject(t, c.Admin, apiv1.Kind_KIND_SERVICE, "saved") {
 		t.Error("the restored cluster lacks the write")
 	}
 }

@@ -15,7 +15,7 @@ func TestRouterAddressMustBeUTF8(t *testing.T) {
 	c := startCluster(t, 1)
 	c.startNetwork()
 	config := c.enroll(&apiv1.Router{Name: "faulty", Region: "east"}).ClientTLS(protocol.Control, pki.RoleController)
-	conn := transport.NewConn(must(transport.DialTLS(t.Context(), transport.TCP{}, c.controllers[0].Address(), config)), transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
+	conn := transport.NewConn(must(transport.DialTLS(t.Context(), transport.TCP{}, c.Controllers[0].Address(), config)), transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 1 << 20})
 	defer conn.Close()
 	_ = conn.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1, Address: "\xff:1"}}})
 	reply := new(wirev1.ControllerMessage)

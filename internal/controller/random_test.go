@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -78,7 +79,7 @@ func sendRandomMessages[Request interface {
 		}
 		_ = conn.SendMessage(nil, protocol.Flow{}, 0, last)
 	}()
-	defer time.AfterFunc(waitTimeout, conn.Close).Stop()
+	defer time.AfterFunc(testcluster.WaitTimeout, conn.Close).Stop()
 	for {
 		frame, err := conn.ReadFrame()
 		if err != nil {
@@ -110,18 +111,18 @@ func TestRandomMessagesStopNoNode(t *testing.T) {
 	})
 	edge.Close()
 
-	control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.controllers[0].Address(), protocol.Control, pki.RoleController)
+	control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.Controllers[0].Address(), protocol.Control, pki.RoleController)
 	_ = control.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
 	last := &wirev1.RouterMessage{RequestId: lastRequestID, Body: &wirev1.RouterMessage_Circuits{Circuits: &wirev1.CircuitReport{}}}
 	sendRandomMessages(t, control, last, func(payload []byte) bool {
 		reply := new(wirev1.ControllerMessage)
 		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID
 	})
-	must(c.admin.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{}))
-	must(c.admin.ListLinks(t.Context(), &apiv1.ListRuntimeRequest{}))
-	must(c.admin.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}))
-	must(c.admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
+	must(c.Admin.ListTerminators(t.Context(), &apiv1.ListRuntimeRequest{}))
+	must(c.Admin.ListLinks(t.Context(), &apiv1.ListRuntimeRequest{}))
+	must(c.Admin.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}))
+	must(c.Admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
 	device := sdk.New(identity)
 	defer device.Close()
-	retryTransient(t, device.Services)
+	testcluster.RetryTransient(t, device.Services)
 }

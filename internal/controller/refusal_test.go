@@ -19,6 +19,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
@@ -27,12 +28,12 @@ import (
 // newHTTPClient is configured as curl is, with a CA file and an optional identity file.
 func (c *testCluster) newHTTPClient(identityFile string) *http.Client {
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	config.RootCAs.AppendCertsFromPEM(must(os.ReadFile(c.files.CAFile)))
+	config.RootCAs.AppendCertsFromPEM(must(os.ReadFile(c.Files.CAFile)))
 	if identityFile != "" {
 		config.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(identityFile, identityFile))}
 	}
 	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
-	c.t.Cleanup(transport.CloseIdleConnections)
+	c.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }
 
@@ -42,7 +43,7 @@ type httpResult struct {
 }
 
 // sendHTTP sends a GET if body is nil, and otherwise posts it as JSON.
-func sendHTTP(t *testing.T, httpClient *http.Client, url string, body io.Reader) httpResult {
+func sendHTTP(t testing.TB, httpClient *http.Client, url string, body io.Reader) httpResult {
 	t.Helper()
 	method := http.MethodPost
 	if body == nil {
@@ -59,7 +60,7 @@ func sendHTTP(t *testing.T, httpClient *http.Client, url string, body io.Reader)
 }
 
 func (c *testCluster) formatURL(path string) string {
-	return "https://" + c.describeMember(0).Address + path
+	return "https://" + c.DescribeMember(0).Address + path
 }
 
 func listAdminOperations(ctx context.Context, caller *apiclient.Client) map[string]error {
@@ -88,14 +89,14 @@ func TestOnlyAdminsUseTheAdminAPI(t *testing.T) {
 	c, ctx := startCluster(t, 1), t.Context()
 	revoked := c.connect(c.enroll(&apiv1.Identity{Name: "revoked", Admin: new(true)}))
 	must(revoked.GetStatus(ctx))
-	c.deleteObject(apiv1.Kind_KIND_IDENTITY, "revoked")
+	c.DeleteObject(apiv1.Kind_KIND_IDENTITY, "revoked")
 	blocked := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}))
-	must(c.admin.Block(ctx, "blocked"))
-	unenrolled := must(c.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.plan.Admin.ID, "admin", pki.GenerateKey(), time.Now()))
-	expired := must(c.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.plan.Admin.ID, "admin", c.plan.Admin.Key, time.Now().Add(-2*pki.LeafLifetime)))
+	must(c.Admin.Block(ctx, "blocked"))
+	unenrolled := must(c.Plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.Plan.Admin.ID, "admin", pki.GenerateKey(), time.Now()))
+	expired := must(c.Plan.Controllers[0].IssueCredentials(pki.RoleIdentity, c.Plan.Admin.ID, "admin", c.Plan.Admin.Key, time.Now().Add(-2*pki.LeafLifetime)))
 	foreignController := must(must(pki.NewRoot(time.Now())).IssueController(1, "c1", nil, time.Now()))
-	foreign := must(foreignController.IssueCredentials(pki.RoleIdentity, c.plan.Admin.ID, "admin", c.plan.Admin.Key, time.Now()))
-	foreign.ClusterID, foreign.Roots, foreign.Controllers = c.plan.Admin.ClusterID, c.plan.Admin.Roots, c.plan.Admin.Controllers
+	foreign := must(foreignController.IssueCredentials(pki.RoleIdentity, c.Plan.Admin.ID, "admin", c.Plan.Admin.Key, time.Now()))
+	foreign.ClusterID, foreign.Roots, foreign.Controllers = c.Plan.Admin.ClusterID, c.Plan.Admin.Roots, c.Plan.Admin.Controllers
 
 	for _, testCase := range []struct {
 		name     string
@@ -125,7 +126,7 @@ func TestOnlyAdminsUseTheAdminAPI(t *testing.T) {
 
 func TestJSONRequests(t *testing.T) {
 	c := startCluster(t, 1)
-	admin, anonymous := c.newHTTPClient(c.files.AdminIdentity), c.newHTTPClient("")
+	admin, anonymous := c.newHTTPClient(c.Files.AdminIdentity), c.newHTTPClient("")
 	const transaction = `"transaction": {"puts": [{"service": {"name": "wms"}}]}`
 	oversized := `{"name": "` + strings.Repeat("x", 128<<10) + `"}`
 	for _, testCase := range []struct {
@@ -171,10 +172,10 @@ func TestEndlessRequestIsRefused(t *testing.T) {
 
 func TestStalledConnectionsAreClosed(t *testing.T) {
 	c := startCluster(t, 1)
-	address := c.describeMember(0).Address
+	address := c.DescribeMember(0).Address
 	withoutHandshake := must(net.Dial("tcp", address))
-	withoutRequest := must(tls.Dial("tcp", address, c.plan.Admin.ClientTLS(pki.ProtocolHTTP1, pki.RoleController)))
-	must(c.admin.Login(t.Context(), ""))
+	withoutRequest := must(tls.Dial("tcp", address, c.Plan.Admin.ClientTLS(pki.ProtocolHTTP1, pki.RoleController)))
+	must(c.Admin.Login(t.Context(), ""))
 	for name, conn := range map[string]net.Conn{"no handshake": withoutHandshake, "no request": withoutRequest} {
 		_ = conn.SetReadDeadline(time.Now().Add(3 * transport.HandshakeTimeout))
 		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -187,11 +188,11 @@ func TestStalledConnectionsAreClosed(t *testing.T) {
 func TestOversizedWriteIsRefusedWithAKnownOutcome(t *testing.T) {
 	c := startCluster(t, 1)
 	transaction := store.Put(&apiv1.Service{Name: strings.Repeat("x", 65<<20)})
-	_, err := c.admin.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction})
+	_, err := c.Admin.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: transaction})
 	if !errors.Is(err, apierror.InvalidArgument) || !strings.Contains(err.Error(), "67108864") {
 		t.Errorf("error = %v, expected INVALID_ARGUMENT with the limit", err)
 	}
-	result := sendHTTP(t, c.newHTTPClient(c.files.AdminIdentity), c.formatURL(apiv1connect.ConfigServiceApplyProcedure), bytes.NewReader(make([]byte, 65<<20)))
+	result := sendHTTP(t, c.newHTTPClient(c.Files.AdminIdentity), c.formatURL(apiv1connect.ConfigServiceApplyProcedure), bytes.NewReader(make([]byte, 65<<20)))
 	if result.errorCode != "INVALID_ARGUMENT" || !strings.Contains(result.body, "67108864") {
 		t.Errorf("the controller's result = %+v, expected INVALID_ARGUMENT with the limit", result)
 	}
@@ -219,9 +220,9 @@ func TestStalledRequestsStarveNoOtherCaller(t *testing.T) {
 		}()
 	}
 	loginAsOverloading := func() error { return discard(c.connect(overloading).Login(t.Context(), "")) }
-	waitUntil(t, "the overloading identity is shed", func() bool { return errors.Is(loginAsOverloading(), apierror.Overloaded) })
+	testcluster.WaitUntil(t, "the overloading identity is shed", func() bool { return errors.Is(loginAsOverloading(), apierror.Overloaded) })
 	must(c.connect(idle).Login(t.Context(), ""))
 	stopStalling()
 	_ = bodyWriter.Close()
-	waitUntil(t, "the overloading identity is served again", func() bool { return loginAsOverloading() == nil })
+	testcluster.WaitUntil(t, "the overloading identity is served again", func() bool { return loginAsOverloading() == nil })
 }

@@ -43,7 +43,7 @@ func TestUnreadableRequestsGetShortCodedErrors(t *testing.T) {
 		maxResponseSize     = 4 << 10
 	)
 	c := startCluster(t, 1)
-	httpClient := c.newHTTPClient(c.files.AdminIdentity)
+	httpClient := c.newHTTPClient(c.Files.AdminIdentity)
 	for _, testCase := range []struct {
 		name, procedure, contentType, encoding, body string
 		expectedStatus                               int

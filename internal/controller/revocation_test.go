@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -16,7 +17,7 @@ import (
 // expectReset waits until conn ends with an error that is neither EOF nor a timeout.
 func expectReset(t *testing.T, conn *sdk.Conn) {
 	t.Helper()
-	_ = conn.SetReadDeadline(time.Now().Add(waitTimeout))
+	_ = conn.SetReadDeadline(time.Now().Add(testcluster.WaitTimeout))
 	if _, err := io.Copy(io.Discard, conn); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the stream ended with error = %v, expected a reset", err)
 	}
@@ -27,34 +28,34 @@ func TestDeletedRouterClosesItsLocalCircuits(t *testing.T) {
 	c.startNetwork()
 	c.startEchoHost(c.enroll(&apiv1.Identity{Name: "host"}))
 	conn := dialEcho(t, c.openSDK(c.enroll(&apiv1.Identity{Name: "scanner"})))
-	c.deleteObject(apiv1.Kind_KIND_ROUTER, "edge")
-	waitUntil(t, "the stream carries no more data", func() bool {
+	c.DeleteObject(apiv1.Kind_KIND_ROUTER, "edge")
+	testcluster.WaitUntil(t, "the stream carries no more data", func() bool {
 		_ = conn.SetDeadline(time.Now().Add(2 * time.Second))
 		_, _ = conn.Write([]byte("x"))
 		_, err := conn.Read(make([]byte, 1))
-		return err != nil && c.controllers[0].Stats().ConnectedRouters == 0
+		return err != nil && c.Controllers[0].Stats().ConnectedRouters == 0
 	})
 }
 
 func TestSessionExpirySetLaterReachesOpenCircuits(t *testing.T) {
 	c := newCluster(t, 1, bootstrap.Plan{SessionTTL: 5 * time.Second})
-	c.startAll()
+	c.StartControllers()
 	c.startNetwork()
 	c.startEchoHost(c.enroll(&apiv1.Identity{Name: "host"}))
 	device := c.openSDK(c.enroll(&apiv1.Identity{Name: "scanner"}))
 	conn := dialEcho(t, device)
 	ticketCount := countRequests(c, "tickets")
-	c.putObjects(&apiv1.Service{Name: "echo", CloseOnSessionExpiry: true})
-	waitUntil(t, "the ingress has asked for the ticket again", func() bool { return countRequests(c, "tickets") > ticketCount })
+	c.PutObjects(&apiv1.Service{Name: "echo", CloseOnSessionExpiry: true})
+	testcluster.WaitUntil(t, "the ingress has asked for the ticket again", func() bool { return countRequests(c, "tickets") > ticketCount })
 	// The report of a later open leaves time for the ticket to arrive.
 	dialEcho(t, device)
-	waitUntil(t, "the ingress has reported the second circuit", func() bool { return c.controllers[0].Stats().Circuits == 2 })
-	c.stopControllers(0)
+	testcluster.WaitUntil(t, "the ingress has reported the second circuit", func() bool { return c.Controllers[0].Stats().Circuits == 2 })
+	c.StopControllers(0)
 	expectReset(t, conn)
 }
 
 func countRequests(c *testCluster, operation string) uint64 {
-	for _, stats := range c.controllers[0].Stats().Operations {
+	for _, stats := range c.Controllers[0].Stats().Operations {
 		if stats.Name == operation {
 			return stats.Outcomes[0]
 		}
@@ -69,15 +70,15 @@ func TestDialRightAfterItsGrantSucceeds(t *testing.T) {
 	c.startEchoHost(c.enroll(&apiv1.Identity{Name: "host"}))
 	device, all := c.openSDK(c.enroll(&apiv1.Identity{Name: "scanner"})), &apiv1.Selector{All: true}
 	for range 30 {
-		c.deleteObject(apiv1.Kind_KIND_POLICY, "dial")
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		c.DeleteObject(apiv1.Kind_KIND_POLICY, "dial")
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 		if conn, err := device.DialEarly(ctx, "echo", []byte("x")); err == nil {
-			_ = conn.SetReadDeadline(time.Now().Add(waitTimeout))
+			_ = conn.SetReadDeadline(time.Now().Add(testcluster.WaitTimeout))
 			_, _ = conn.Read(make([]byte, 1))
 			_ = conn.Close()
 		}
 		cancel()
-		c.putObjects(&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: all, Services: all})
+		c.PutObjects(&apiv1.Policy{Name: "dial", Action: apiv1.Action_ACTION_DIAL, Identities: all, Services: all})
 		_ = dialEcho(t, device).Close()
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
@@ -44,11 +45,11 @@ func listOperatorMethods() (methods []protoreflect.MethodDescriptor) {
 
 // isDenied sends an empty request. A stream that stays open counts as allowed.
 func (c *testCluster) isDenied(caller *http.Client, method protoreflect.MethodDescriptor) bool {
-	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
+	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
 	defer cancel()
 	procedure := connect.NewClient[emptypb.Empty, emptypb.Empty](caller, c.formatURL(fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name())))
 	if !method.IsStreamingServer() {
-		return connect.CodeOf(discard(procedure.CallUnary(c.t.Context(), connect.NewRequest(&emptypb.Empty{})))) == connect.CodePermissionDenied
+		return connect.CodeOf(discard(procedure.CallUnary(c.Context(), connect.NewRequest(&emptypb.Empty{})))) == connect.CodePermissionDenied
 	}
 	stream, err := procedure.CallServerStream(ctx, connect.NewRequest(&emptypb.Empty{}))
 	if err == nil {
@@ -85,16 +86,16 @@ func TestEveryHandlerEnforcesItsPermission(t *testing.T) {
 
 // startProvider commits provider "corp", whose groups "support" and "audit" map to the two roles.
 func (c *testCluster) startProvider() *oidctest.Provider {
-	provider := oidctest.Start(c.t, time.Hour)
+	provider := oidctest.Start(c, time.Hour)
 	c.commitProvider(provider, &apiv1.ClaimMapping{Claim: "groups", Value: "support", Role: apiv1.Role_ROLE_HELPDESK},
 		&apiv1.ClaimMapping{Claim: "groups", Value: "audit", Role: apiv1.Role_ROLE_VIEWER})
 	return provider
 }
 
 func (c *testCluster) commitProvider(provider *oidctest.Provider, mappings ...*apiv1.ClaimMapping) {
-	jwks, _, err := login.FetchKeySet(c.t.Context(), provider.URL)
-	requireCode(c.t, "fetch keys", err, 0)
-	c.putObjects(&apiv1.OidcProvider{Name: "corp", Issuer: provider.URL, Audience: oidctest.ClientID, Jwks: jwks, Mappings: mappings})
+	jwks, _, err := login.FetchKeySet(c.Context(), provider.URL)
+	requireCode(c, "fetch keys", err, 0)
+	c.PutObjects(&apiv1.OidcProvider{Name: "corp", Issuer: provider.URL, Audience: oidctest.ClientID, Jwks: jwks, Mappings: mappings})
 }
 
 func (c *testCluster) enrollStaff(idToken, deviceName string) *pki.Credentials {
@@ -104,8 +105,8 @@ func (c *testCluster) enrollStaff(idToken, deviceName string) *pki.Credentials {
 
 func (c *testCluster) connectStaff(credentials *pki.Credentials, idToken string) *apiclient.Client {
 	connected := must(apiclient.New(credentials, apiclient.Options{ReadIDToken: func() string { return idToken }}))
-	connected.ObserveIndex(c.admin.Index())
-	c.t.Cleanup(func() { _ = connected.Close() })
+	connected.ObserveIndex(c.Admin.Index())
+	c.Cleanup(func() { _ = connected.Close() })
 	return connected
 }
 
@@ -118,20 +119,20 @@ func TestStaffHaveTheRoleOfTheirIDToken(t *testing.T) {
 	ada, bob := c.enrollStaff(issue("ada", "support"), ""), c.enrollStaff(issue("bob"), "")
 	c.enrollStaff(issue("eve"), "")
 	eve := c.enrollStaff(issue("eve"), "phone")
-	c.putObjects(&apiv1.Identity{Name: "scanner"})
+	c.PutObjects(&apiv1.Identity{Name: "scanner"})
 	c.waitForReplication()
 	helpdesk, viewer := c.connectStaff(ada, issue("ada", "support")), c.connectStaff(bob, issue("bob", "audit"))
 
-	token := retryTransient(t, func(ctx context.Context) (*apiv1.CreateEnrollmentResponse, error) {
+	token := testcluster.RetryTransient(t, func(ctx context.Context) (*apiv1.CreateEnrollmentResponse, error) {
 		return helpdesk.CreateEnrollment(ctx, &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "scanner"}})
 	})
 	c.redeemToken(apiclient.Enrollment{Token: token.Token})
 	requireCode(t, "helpdesk writes configuration", discard(helpdesk.Apply(ctx, &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "x"})})), apierror.PermissionDenied)
-	waitUntil(t, "the role that bob gained after enrolling is recorded", func() bool {
+	testcluster.WaitUntil(t, "the role that bob gained after enrolling is recorded", func() bool {
 		listed, err := viewer.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "bob", Linearizable: true})
 		return err == nil && listed.Objects[0].GetIdentity().MappedRole == apiv1.Role_ROLE_VIEWER
 	})
-	c.admin.ObserveIndex(viewer.Index())
+	c.Admin.ObserveIndex(viewer.Index())
 
 	c.loseQuorum(0, 1)
 	provider.Close()
@@ -152,8 +153,8 @@ func TestStaffHaveTheRoleOfTheirIDToken(t *testing.T) {
 		t.Errorf("response = %v, expected both identities of the subject", response)
 	}
 	requireCode(t, "login on the other device", discard(c.connectStaff(eve, issue("eve")).Login(ctx, "")), apierror.PermissionDenied)
-	c.startAll()
-	waitUntil(t, "the helpdesk's block is committed", func() bool { return c.isBlocked("eve+phone") })
+	c.StartControllers()
+	testcluster.WaitUntil(t, "the helpdesk's block is committed", func() bool { return c.isBlocked("eve+phone") })
 }
 
 func TestRotatedProviderKeyIsReported(t *testing.T) {
@@ -162,8 +163,8 @@ func TestRotatedProviderKeyIsReported(t *testing.T) {
 	staff := c.connect(c.enrollStaff(provider.IssueIDToken(oidctest.NewClaims("ada")), ""))
 	expectReport := func(refusalCount int) {
 		t.Helper()
-		hasWarning := slices.ContainsFunc(c.controllers[0].Status().Warnings, func(warning string) bool { return strings.Contains(warning, "oidc sync corp") })
-		metrics := sendHTTP(t, http.DefaultClient, "http://"+c.controllers[0].MetricsAddress()+"/metrics", nil).body
+		hasWarning := slices.ContainsFunc(c.Controllers[0].Status().Warnings, func(warning string) bool { return strings.Contains(warning, "oidc sync corp") })
+		metrics := sendHTTP(t, http.DefaultClient, "http://"+c.Controllers[0].MetricsAddress()+"/metrics", nil).body
 		series := fmt.Sprintf("holdfast_oidc_unknown_key_refusals_total{provider=\"corp\"} %d\n", refusalCount)
 		if hasSeries := strings.Contains(metrics, series); !hasSeries || hasWarning != (refusalCount > 0) {
 			t.Errorf("has_series=%t has_warning=%t, expected %s", hasSeries, hasWarning, series)

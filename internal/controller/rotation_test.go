@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
@@ -24,8 +25,8 @@ import (
 // verifyWithJWKS checks a session token as a third party would.
 func (c *testCluster) verifyWithJWKS(token string) error {
 	var keys jose.JSONWebKeySet
-	if err := json.Unmarshal([]byte(sendHTTP(c.t, c.newHTTPClient(""), c.formatURL("/.well-known/jwks.json"), nil).body), &keys); err != nil {
-		c.t.Fatal(err)
+	if err := json.Unmarshal([]byte(sendHTTP(c, c.newHTTPClient(""), c.formatURL("/.well-known/jwks.json"), nil).body), &keys); err != nil {
+		c.Fatal(err)
 	}
 	return discard(jwt.Parse(token, func(parsed *jwt.Token) (any, error) {
 		if matches := keys.Key(parsed.Header["kid"].(string)); len(matches) == 1 {
@@ -47,9 +48,9 @@ func TestSigningKeyRotation(t *testing.T) {
 		{&apiv1.RotateSigningKeyRequest{Controller: "c1", RevokePrevious: true}, []bool{false, false, true}},
 	} {
 		if step.request != nil {
-			must(c.admin.RotateSigningKey(ctx, step.request))
+			must(c.Admin.RotateSigningKey(ctx, step.request))
 		}
-		tokens = append(tokens, must(c.admin.Login(ctx, "")).Token)
+		tokens = append(tokens, must(c.Admin.Login(ctx, "")).Token)
 		for index, token := range tokens {
 			if err := c.verifyWithJWKS(token); (err == nil) != step.expectedValid[index] {
 				t.Errorf("after %v: token %d: error = %v, expected valid=%t", step.request, index, err, step.expectedValid[index])
@@ -62,38 +63,38 @@ func TestRootRotation(t *testing.T) {
 	c, ctx := startCluster(t, 3), t.Context()
 	scanner, forgotten := c.enroll(&apiv1.Identity{Name: "scanner"}), c.enroll(&apiv1.Identity{Name: "forgotten"})
 	newRootKeyFile := filepath.Join(t.TempDir(), "root-key.pem")
-	retryTransient(t, func(ctx context.Context) (bool, error) {
-		return true, bootstrap.RotateRoot(ctx, c.admin, c.files.RootKeyFile, newRootKeyFile)
+	testcluster.RetryTransient(t, func(ctx context.Context) (bool, error) {
+		return true, bootstrap.RotateRoot(ctx, c.Admin, c.Files.RootKeyFile, newRootKeyFile)
 	})
 	newRoots := [][]byte{must(pki.LoadRoot(newRootKeyFile)).Certificate}
-	for index := range c.controllers {
+	for index := range c.Controllers {
 		device := c.connect(scanner, index)
-		waitUntil(t, "the controller issues under the new root", func() bool {
-			return discard(scanner.WithChain(retryTransient(t, device.RenewCertificate).Chain, newRoots)) == nil
+		testcluster.WaitUntil(t, "the controller issues under the new root", func() bool {
+			return discard(scanner.WithChain(testcluster.RetryTransient(t, device.RenewCertificate).Chain, newRoots)) == nil
 		})
 		if !must(c.connect(forgotten, index).Login(ctx, "")).RenewCertificate {
 			t.Error("a login with a certificate of the old root does not ask for renewal")
 		}
 	}
 	scanner = must(c.connect(scanner).RenewCertificate(ctx))
-	requireCode(t, "retiring the new root", discard(bootstrap.RetireRoots(ctx, c.admin, c.files.RootKeyFile)), apierror.InvalidArgument)
-	admin := retryTransient(t, func(ctx context.Context) (*pki.Credentials, error) {
-		return bootstrap.RetireRoots(ctx, c.admin, newRootKeyFile)
+	requireCode(t, "retiring the new root", discard(bootstrap.RetireRoots(ctx, c.Admin, c.Files.RootKeyFile)), apierror.InvalidArgument)
+	admin := testcluster.RetryTransient(t, func(ctx context.Context) (*pki.Credentials, error) {
+		return bootstrap.RetireRoots(ctx, c.Admin, newRootKeyFile)
 	})
-	c.admin = c.connect(admin)
-	for index := range c.controllers {
-		waitUntil(t, "the old root is refused", func() bool {
+	c.Admin = c.connect(admin)
+	for index := range c.Controllers {
+		testcluster.WaitUntil(t, "the old root is refused", func() bool {
 			return errors.Is(discard(c.connect(forgotten, index).Login(ctx, "")), apierror.Unauthenticated)
 		})
 		must(c.connect(scanner, index).Login(ctx, ""))
 	}
 
 	// A restarted controller and one that never restarted must still form a majority.
-	c.stopControllers(0, 1)
-	c.startController(0, controller.Options{})
-	c.startController(1, controller.Options{})
-	c.startAll()
-	c.stopControllers(1)
+	c.StopControllers(0, 1)
+	c.StartController(0, controller.Options{})
+	c.StartController(1, controller.Options{})
+	c.StartControllers()
+	c.StopControllers(1)
 	c.enroll(&apiv1.Identity{Name: "later"})
 }
 
@@ -103,17 +104,17 @@ func TestReplacingAStolenController(t *testing.T) {
 	c.waitForReplication()
 	issuedByStolen := must(c.connect(scanner, 2).RenewCertificate(ctx))
 	signedByStolen := must(c.connect(scanner, 2).Login(ctx, "")).Token
-	c.stopControllers(2)
-	c.deleteObject(apiv1.Kind_KIND_CONTROLLER, "c3")
+	c.StopControllers(2)
+	c.DeleteObject(apiv1.Kind_KIND_CONTROLLER, "c3")
 	c.waitForReplication()
 
 	if c.verifyWithJWKS(signedByStolen) == nil {
 		t.Error("the removed controller's signing key is still published")
 	}
-	stolen := c.plan.Controllers[2]
-	minted := must(stolen.IssueCredentials(pki.RoleIdentity, c.plan.Admin.ID, "admin", pki.GenerateKey(), time.Now()))
+	stolen := c.Plan.Controllers[2]
+	minted := must(stolen.IssueCredentials(pki.RoleIdentity, c.Plan.Admin.ID, "admin", pki.GenerateKey(), time.Now()))
 	requireCode(t, "login with a certificate from the removed issuer", discard(c.connect(minted, 0).Login(ctx, "")), apierror.Unauthenticated)
-	peer := c.newHTTPClient(c.files.Controllers[2].CredentialsFile)
+	peer := c.newHTTPClient(c.Files.Controllers[2].CredentialsFile)
 	if result := sendHTTP(t, peer, c.formatURL(apiv1connect.BlockServiceShareBlocksProcedure), strings.NewReader(`{"version": 1}`)); result.errorCode != "PERMISSION_DENIED" {
 		t.Errorf("peer call by the removed controller = %+v", result)
 	}
@@ -123,23 +124,23 @@ func TestReplacingAStolenController(t *testing.T) {
 		t.Errorf("refreshed credentials have controllers %q and %d revoked issuers", refreshed.Controllers, len(refreshed.RevokedIssuers))
 	}
 
-	if err := c.admin.WaitForRemoval(ctx, "c3", c.admin.Index()); err != nil {
+	if err := c.Admin.WaitForRemoval(ctx, "c3", c.Admin.Index()); err != nil {
 		t.Fatal(err)
 	}
 	outputDirectory := t.TempDir()
-	c.files.Controllers[2] = must(bootstrap.AddController(ctx, c.admin, c.files.RootKeyFile, c.describeMember(2), outputDirectory))
-	c.startAll()
-	waitUntil(t, "the replacement votes", func() bool { return must(c.admin.GetStatus(ctx)).FailureTolerance == 1 })
+	c.Files.Controllers[2] = must(bootstrap.AddController(ctx, c.Admin, c.Files.RootKeyFile, c.DescribeMember(2), outputDirectory))
+	c.StartControllers()
+	testcluster.WaitUntil(t, "the replacement votes", func() bool { return must(c.Admin.GetStatus(ctx)).FailureTolerance == 1 })
 	must(c.connect(refreshed, 2).Login(ctx, ""))
 }
 
 func TestMovedControllerCommitsItsAddress(t *testing.T) {
 	c := startCluster(t, 3)
-	c.stopControllers(2)
-	config := c.loadConfig(2)
-	config.ListenAddress = c.describeMember(3).Address
-	c.startController(2, controller.Options{Config: config})
-	waitUntil(t, "the directory lists the new address", func() bool {
-		return slices.Contains(must(c.connect(c.plan.Admin).RefreshDirectory(t.Context())).Controllers, config.ListenAddress)
+	c.StopControllers(2)
+	config := c.LoadConfig(2)
+	config.ListenAddress = c.DescribeMember(3).Address
+	c.StartController(2, controller.Options{Config: config})
+	testcluster.WaitUntil(t, "the directory lists the new address", func() bool {
+		return slices.Contains(must(c.connect(c.Plan.Admin).RefreshDirectory(t.Context())).Controllers, config.ListenAddress)
 	})
 }

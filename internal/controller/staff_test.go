@@ -25,14 +25,14 @@ func TestStaffNeedAnIDTokenForEveryOperation(t *testing.T) {
 		}).SignedString(key))
 	}
 	jwks := must(json.Marshal(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: providerKey.Public(), Algorithm: string(jose.EdDSA), Use: "sig"}}}))
-	c.putObjects(&apiv1.OidcProvider{Name: "corp", Issuer: issuer, Audience: audience, Jwks: string(jwks)})
+	c.PutObjects(&apiv1.OidcProvider{Name: "corp", Issuer: issuer, Audience: audience, Jwks: string(jwks)})
 	token := c.createToken(&apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_OidcProvider{OidcProvider: "corp"}})
 	valid, forged := signIDToken(providerKey, "1"), signIDToken(pki.GenerateKey(), "1")
 
 	_, err := apiclient.Enroll(ctx, apiclient.Enrollment{Token: token, IDToken: forged}, apiclient.Options{})
 	requireCode(t, "enrollment with a forged ID token", err, apierror.Unauthenticated)
 	staff := c.connect(c.redeemToken(apiclient.Enrollment{Token: token, IDToken: valid}))
-	c.putObjects(&apiv1.Identity{Name: name, Admin: new(true)})
+	c.PutObjects(&apiv1.Identity{Name: name, Admin: new(true)})
 	c.loseQuorum(0, 1)
 
 	requireCode(t, "admin call by certificate alone", discard(staff.GetStatus(ctx)), apierror.PermissionDenied)

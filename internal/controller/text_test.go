@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -15,18 +16,18 @@ func TestInvalidUTF8DoesNotEndAuditStream(t *testing.T) {
 	c.startNetwork()
 	device := sdk.New(c.enroll(&apiv1.Identity{Name: "scanner"}))
 	defer device.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	errDelivered, result := errors.New("the denial is delivered"), make(chan error, 1)
 	go func() {
-		result <- c.admin.WatchAudit(ctx, func(event *apiv1.AuditEvent) error {
+		result <- c.Admin.WatchAudit(ctx, func(event *apiv1.AuditEvent) error {
 			if event.Target == "echo\uFFFD" {
 				return errDelivered
 			}
 			return nil
 		})
 	}()
-	waitUntil(t, "the audit stream ends", func() bool {
+	testcluster.WaitUntil(t, "the audit stream ends", func() bool {
 		_, err := device.Dial(ctx, "echo\xff")
 		requireCode(t, "dial", err, apierror.PermissionDenied)
 		return len(result) > 0

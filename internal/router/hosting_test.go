@@ -12,6 +12,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -27,15 +28,15 @@ func serveEcho(listener net.Listener) {
 
 func TestRouterHostedTerminator(t *testing.T) {
 	f := startFixture(t, 0)
-	target := listenOnLoopback()
+	target := must(net.Listen("tcp", f.Host+":0"))
 	defer target.Close()
 	go serveEcho(target)
-	f.applyTransaction(store.Put(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()}))
-	credentials := f.issueCredentials(pki.RoleIdentity, "device")
+	f.ApplyTransaction(store.Put(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()}))
+	credentials := f.IssueCredentials(pki.RoleIdentity, "device")
 	credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: f.router.Address()}}
 	overlay := sdk.New(credentials)
 	defer overlay.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 
 	sent := make([]byte, 8<<20)
@@ -45,7 +46,7 @@ func TestRouterHostedTerminator(t *testing.T) {
 		_, _ = conn.Write(sent[100:])
 		_ = conn.CloseWrite()
 	}()
-	_ = conn.SetDeadline(time.Now().Add(waitTimeout))
+	_ = conn.SetDeadline(time.Now().Add(testcluster.WaitTimeout))
 	if received, err := io.ReadAll(conn); err != nil || !bytes.Equal(received, sent) {
 		t.Fatalf("received %d of %d bytes, error=%v", len(received), len(sent), err)
 	}
@@ -57,12 +58,12 @@ func TestRouterHostedTerminator(t *testing.T) {
 		t.Errorf("dial with the target closed: error=%v, expected ErrRejected", err)
 	}
 
-	f.deleteObject(apiv1.Kind_KIND_TERMINATOR, "hosted")
-	_ = idle.SetDeadline(time.Now().Add(waitTimeout))
+	f.DeleteObject(apiv1.Kind_KIND_TERMINATOR, "hosted")
+	_ = idle.SetDeadline(time.Now().Add(testcluster.WaitTimeout))
 	if _, err := idle.Read(make([]byte, 1)); !errors.Is(err, sdk.ErrPermissionDenied) {
 		t.Errorf("read after the terminator's deletion: error=%v, expected ErrPermissionDenied", err)
 	}
-	f.waitUntil("the router holds no circuit", func() bool {
+	f.WaitUntil("the router holds no circuit", func() bool {
 		stats := f.router.Stats()
 		return stats.IngressCircuits+stats.Terminators == 0
 	})

@@ -12,14 +12,14 @@ import (
 func TestOversizedRequestIsRefused(t *testing.T) {
 	f := startFixture(t, 0)
 	request := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Token: strings.Repeat("x", 60<<10)}}}
-	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).expectRefusal("lookup", request, apierror.InvalidArgument)
+	f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device")).expectRefusal("lookup", request, apierror.InvalidArgument)
 }
 
 func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
 	// 70 MiB exceed a full send queue and one write in progress, which hold 32 MiB each.
 	const connectionCount, requestCount = 18, 250
 	f := startFixture(t, 0)
-	unenrolled, dialCount := f.replaceKey(f.issueCredentials(pki.RoleIdentity, "other")), f.control.dialCount.Load()
+	unenrolled, dialCount := f.replaceKey(f.IssueCredentials(pki.RoleIdentity, "other")), f.control.dialCount.Load()
 	login := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: &wirev1.LoginRequest{IdToken: strings.Repeat("x", 16<<10)}}}
 	f.control.throttled.Store(true)
 	for range connectionCount {
@@ -33,8 +33,8 @@ func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
 		}
 	}
 	f.control.throttled.Store(false)
-	quiet := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device"))
-	f.waitUntil("another device logs in", func() bool {
+	quiet := f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device"))
+	f.WaitUntil("another device logs in", func() bool {
 		_, err := quiet.sendRequest(quiet.buildLogin())
 		return err == nil
 	})
@@ -45,20 +45,20 @@ func TestLargeRequestsDoNotCloseControlConnection(t *testing.T) {
 
 func TestInstanceMustBeUTF8(t *testing.T) {
 	f := startFixture(t, 0)
-	host := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device"))
+	host := f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device"))
 	host.expectRefusal("bind", host.buildBind("\xff"), apierror.InvalidArgument)
 }
 
 func TestHostCannotTakeAnotherBinding(t *testing.T) {
 	f := startFixture(t, 0)
-	host, other := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")), f.connectDevice(f.issueCredentials(pki.RoleIdentity, "other"))
+	host, other := f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device")), f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "other"))
 	other.expectRefusal("bind", host.buildBind(""), apierror.InvalidArgument)
 	must(host.sendRequest(host.buildBind("")))
 }
 
 func TestReplacedKeyDoesNotExhaustConnectionLimit(t *testing.T) {
 	f := startFixture(t, 0)
-	credentials := f.issueCredentials(pki.RoleIdentity, "other")
+	credentials := f.IssueCredentials(pki.RoleIdentity, "other")
 	replaced := f.replaceKey(credentials)
 	for range 256 {
 		f.connectDevice(replaced)

@@ -29,13 +29,13 @@ func readUntilClosed(t *testing.T, description string, conn net.Conn, timeout ti
 
 // replaceKey returns a certificate of this cluster for the subject of credentials and a key that is not enrolled.
 func (f *fixture) replaceKey(credentials *pki.Credentials) *pki.Credentials {
-	return must(f.plan.Controllers[0].IssueCredentials(credentials.Role, credentials.ID, credentials.Name, pki.GenerateKey(), time.Now()))
+	return must(f.Plan.Controllers[0].IssueCredentials(credentials.Role, credentials.ID, credentials.Name, pki.GenerateKey(), time.Now()))
 }
 
 // connectLink returns a link from the router "edge" on which a heartbeat has arrived.
 func (f *fixture) connectLink() (conn net.Conn) {
-	f.waitUntil("the router accepts its neighbor", func() bool {
-		conn = f.dialRouter(f.issueCredentials(pki.RoleRouter, "edge"), protocol.Link)
+	f.WaitUntil("the router accepts its neighbor", func() bool {
+		conn = f.dialRouter(f.IssueCredentials(pki.RoleRouter, "edge"), protocol.Link)
 		_, err := conn.Read(make([]byte, 1))
 		return err == nil
 	})
@@ -45,9 +45,9 @@ func (f *fixture) connectLink() (conn net.Conn) {
 // expectAuthorizedDial requires that a dial fails only in routing, because no host is bound.
 // A controller that has just started wraps that error in NOT_READY.
 func (d *device) expectAuthorizedDial(sessionToken string) {
-	d.fixture.t.Helper()
+	d.fixture.Helper()
 	if _, err := d.sendRequest(d.buildDial(sessionToken)); err == nil || !strings.Contains(err.Error(), apierror.NoTerminator.Error()) {
-		d.fixture.t.Errorf("authorized dial: error=%v, expected NO_TERMINATOR", err)
+		d.fixture.Errorf("authorized dial: error=%v, expected NO_TERMINATOR", err)
 	}
 }
 
@@ -56,7 +56,7 @@ func TestHandshakeRefusesWrongCertificate(t *testing.T) {
 	f.connectLink()
 	now := time.Now()
 	foreignIssuer := must(must(pki.NewRoot(now)).IssueController(1, "c1", nil, now))
-	identity, neighbor := f.issueCredentials(pki.RoleIdentity, "device"), f.issueCredentials(pki.RoleRouter, "edge")
+	identity, neighbor := f.IssueCredentials(pki.RoleIdentity, "device"), f.IssueCredentials(pki.RoleRouter, "edge")
 	stolenChain, anonymous := *identity, *identity
 	stolenChain.Key, anonymous.Chain = pki.GenerateKey(), nil
 	for _, testCase := range []struct {
@@ -69,7 +69,7 @@ func TestHandshakeRefusesWrongCertificate(t *testing.T) {
 		{"identity of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleIdentity, identity.ID, "device", identity.Key, now)), protocol.Edge},
 		{"router of another cluster", must(foreignIssuer.IssueCredentials(pki.RoleRouter, neighbor.ID, "edge", neighbor.Key, now)), protocol.Link},
 		{"router as a device", neighbor, protocol.Edge},
-		{"device as a router", must(f.plan.Controllers[0].IssueCredentials(pki.RoleIdentity, neighbor.ID, "edge", neighbor.Key, now)), protocol.Link},
+		{"device as a router", must(f.Plan.Controllers[0].IssueCredentials(pki.RoleIdentity, neighbor.ID, "edge", neighbor.Key, now)), protocol.Link},
 		{"router with an unenrolled key", f.replaceKey(neighbor), protocol.Link},
 	} {
 		if size := readUntilClosed(t, testCase.name, f.dialRouter(testCase.credentials, testCase.protocolName), refusalTimeout); size != 0 {
@@ -80,10 +80,10 @@ func TestHandshakeRefusesWrongCertificate(t *testing.T) {
 
 func TestDeletedRouterLosesItsLink(t *testing.T) {
 	f := startFixture(t, 0)
-	credentials := f.issueCredentials(pki.RoleRouter, "edge")
+	credentials := f.IssueCredentials(pki.RoleRouter, "edge")
 	f.connectLink()
-	f.deleteObject(apiv1.Kind_KIND_ROUTER, "edge")
-	f.waitUntil("a new link is refused", func() bool {
+	f.DeleteObject(apiv1.Kind_KIND_ROUTER, "edge")
+	f.WaitUntil("a new link is refused", func() bool {
 		_, err := f.dialRouter(credentials, protocol.Link).Read(make([]byte, 1))
 		return err != nil
 	})
@@ -91,7 +91,7 @@ func TestDeletedRouterLosesItsLink(t *testing.T) {
 
 func TestUnenrolledAndRevokedDevicesAreRefused(t *testing.T) {
 	f := startFixture(t, 0)
-	credentials := f.issueCredentials(pki.RoleIdentity, "device")
+	credentials := f.IssueCredentials(pki.RoleIdentity, "device")
 	enrolled := f.connectDevice(credentials)
 	sessionToken := enrolled.fetchToken()
 	enrolled.expectAuthorizedDial(sessionToken)
@@ -102,14 +102,14 @@ func TestUnenrolledAndRevokedDevicesAreRefused(t *testing.T) {
 		refused.expectRefusal(name+" bind", refused.buildBind(""), apierror.Unauthenticated)
 	}
 	expectNoAccess("unenrolled", unenrolled)
-	f.deleteObject(apiv1.Kind_KIND_IDENTITY, "device")
+	f.DeleteObject(apiv1.Kind_KIND_IDENTITY, "device")
 	expectNoAccess("revoked", enrolled)
 }
 
 func TestForgedReplayedAndExpiredTokensAreRefused(t *testing.T) {
 	const sessionTTL = 5 * time.Second
 	f := startFixture(t, sessionTTL)
-	holder, other := f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")), f.connectDevice(f.issueCredentials(pki.RoleIdentity, "other"))
+	holder, other := f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device")), f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "other"))
 	sessionToken, otherToken := holder.fetchToken(), other.fetchToken()
 	holder.expectAuthorizedDial(sessionToken)
 	forged := sessionToken[:strings.LastIndexByte(sessionToken, '.')] + otherToken[strings.LastIndexByte(otherToken, '.'):]
@@ -133,7 +133,7 @@ func TestInvalidFrameClosesConnection(t *testing.T) {
 		"invalid message": {byte(protocol.FrameMessage) << 1, 0, 0, 1, 0, 0xff},
 	} {
 		for protocolName, conn := range map[string]net.Conn{
-			protocol.Edge: f.dialRouter(f.issueCredentials(pki.RoleIdentity, "device"), protocol.Edge),
+			protocol.Edge: f.dialRouter(f.IssueCredentials(pki.RoleIdentity, "device"), protocol.Edge),
 			protocol.Link: f.connectLink(),
 		} {
 			must(conn.Write(frame))
@@ -151,7 +151,7 @@ func TestUnfinishedHandshakesTimeOutAndDelayNoDevice(t *testing.T) {
 		// Every other connection sends the header of a TLS record.
 		must(stalled[index].Write([]byte{22, 3, 1, 2, 0}[:5*(index%2)]))
 	}
-	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).fetchToken()
+	f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device")).fetchToken()
 	for _, conn := range stalled {
 		if readUntilClosed(t, "unfinished handshake", conn, transport.HandshakeTimeout+refusalTimeout); t.Failed() {
 			return
@@ -162,10 +162,10 @@ func TestUnfinishedHandshakesTimeOutAndDelayNoDevice(t *testing.T) {
 func TestConnectionsOfOneIdentityAreLimited(t *testing.T) {
 	const connectionLimit = 256
 	f := startFixture(t, 0)
-	credentials := f.issueCredentials(pki.RoleIdentity, "other")
+	credentials := f.IssueCredentials(pki.RoleIdentity, "other")
 	for range connectionLimit {
 		f.connectDevice(credentials)
 	}
 	readUntilClosed(t, "connection above the limit", f.dialRouter(credentials, protocol.Edge), refusalTimeout)
-	f.connectDevice(f.issueCredentials(pki.RoleIdentity, "device")).fetchToken()
+	f.connectDevice(f.IssueCredentials(pki.RoleIdentity, "device")).fetchToken()
 }
