@@ -2,6 +2,7 @@ package intercept
 
 import (
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -48,5 +49,16 @@ func TestFullNameTableKeepsNamesInUse(t *testing.T) {
 		if name := table.FindName(used); name != "used.example" {
 			t.Fatalf("FindName(%s) = %q after %d other names", used, name, index)
 		}
+	}
+}
+
+func TestNamesFileOfVersionOneLoads(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "names")
+	if err := os.WriteFile(path, []byte("holdfast names 1\n198.18.0.9 old.example\n198.18.0.9 new.example\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	table := loadNameTable(netip.MustParsePrefix("198.18.0.0/15"), path, slog.Default())
+	if name := table.FindName(netip.MustParseAddr("198.18.0.9")); name != "new.example" {
+		t.Errorf("name = %q, expected new.example", name)
 	}
 }

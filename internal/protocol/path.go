@@ -12,9 +12,6 @@ import (
 // MaxPathLength is the greatest number of routers on a path.
 const MaxPathLength = 8
 
-// maxEncodedPathSize bounds the result of Path.Append.
-const maxEncodedPathSize = 1 + 4*MaxPathLength
-
 // ErrInvalidPath means that a path is empty, too long, truncated or has a loop.
 var ErrInvalidPath = errors.New("invalid path")
 

@@ -4,7 +4,6 @@ package formats
 
 import (
 	"bytes"
-	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,26 +19,32 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // firstIndexOfEpochOne is the index of the fixture's restore. Later writes are in its log.
 const firstIndexOfEpochOne = 1 << 40
 
-// fixtureTime is just after the fixture was written, when no certificate, token or request ID has expired.
-var fixtureTime = time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC)
+// fixtureTimes gives, for each directory in testdata, a time just after it was written,
+// when no certificate, token or request ID has expired. v0.2.0 wrote v1, and v0.3.0 wrote v2.
+var fixtureTimes = map[string]time.Time{
+	"v1": time.Date(2027, time.January, 8, 6, 50, 0, 0, time.UTC),
+	"v2": time.Date(2027, time.January, 8, 14, 0, 0, 0, time.UTC),
+}
 
-// fixtureClock is a machine that booted at fixtureTime, whatever today's date is.
-type fixtureClock struct{}
+// fixtureClock is a machine that booted at bootTime, whatever today's date is.
+type fixtureClock struct{ bootTime time.Time }
 
 func (fixtureClock) Now() clock.Instant { return clock.ReadProcessClock() }
-func (c fixtureClock) Wall() time.Time  { return fixtureTime.Add(time.Duration(c.Now())) }
+func (c fixtureClock) Wall() time.Time  { return c.bootTime.Add(time.Duration(c.Now())) }
 func (fixtureClock) BootID() string     { return "fixture" }
 
-// fixture is a writable copy of testdata/v1.
+// fixture is a writable copy of a directory in testdata.
 type fixture struct {
 	*testing.T
 	directory string
+	clock     fixtureClock
 }
 
 func must[Value any](value Value, err error) Value {
@@ -49,13 +54,20 @@ func must[Value any](value Value, err error) Value {
 	return value
 }
 
-func copyFixture(t *testing.T) fixture {
+func copyFixture(t *testing.T, version string) fixture {
 	t.Parallel()
-	f := fixture{t, t.TempDir()}
-	if err := os.CopyFS(f.directory, os.DirFS("testdata/v1")); err != nil {
+	f := fixture{t, t.TempDir(), fixtureClock{fixtureTimes[version]}}
+	if err := os.CopyFS(f.directory, os.DirFS("testdata/"+version)); err != nil {
 		t.Fatal(err)
 	}
 	return f
+}
+
+func runOnEveryFixture(t *testing.T, check func(fixture)) {
+	t.Parallel()
+	for version := range fixtureTimes {
+		t.Run(version, func(t *testing.T) { check(copyFixture(t, version)) })
+	}
 }
 
 func (f fixture) resolvePath(name string) string { return filepath.Join(f.directory, name) }
@@ -66,18 +78,20 @@ func (f fixture) loadControllerConfig() nodeconfig.Controller {
 	return must(nodeconfig.LoadController(f.resolvePath("c1/controller.yaml")))
 }
 
+// restoreBackup returns the config of a controller whose data directory holds only that backup.
+func (f fixture) restoreBackup(name string) nodeconfig.Controller {
+	config := f.loadControllerConfig()
+	config.DataDirectory = f.TempDir()
+	must(bootstrap.Restore(config, bytes.NewReader(f.readFile(name)), 0))
+	return config
+}
+
 // startController returns the options of a client that uses this controller only.
 func (f fixture) startController(config nodeconfig.Controller) apiclient.Options {
 	config.ListenAddress, config.MetricsAddress = "127.0.0.1:0", ""
-	started := must(controller.Start(controller.Options{Config: config, Clock: fixtureClock{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil))}))
+	started := must(controller.Start(controller.Options{Config: config, Clock: f.clock, Logger: slog.New(slog.NewTextHandler(f.Output(), nil))}))
 	f.Cleanup(started.Close)
-	ctx, cancel := context.WithTimeout(f.Context(), 30*time.Second)
-	defer cancel()
-	for !started.Lease().Quorum {
-		if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
-			f.Fatalf("lease = %+v, expected quorum", started.Lease())
-		}
-	}
+	testcluster.WaitUntil(f, "the controller has quorum", func() bool { return started.Lease().Quorum })
 	return apiclient.Options{Controller: started.Address()}
 }
 
@@ -110,65 +124,69 @@ func (f fixture) checkContent(options apiclient.Options, expectedServices ...str
 }
 
 func TestControllerOpensDataDirectory(t *testing.T) {
-	f := copyFixture(t)
-	options := f.startController(f.loadControllerConfig())
-	f.checkContent(options, "printer", "wms")
-	admin := f.newClient("admin.pem", options)
-	if outcome := must(admin.ResolveRequest(t.Context(), "in-log")); !outcome.Applied || outcome.Index <= firstIndexOfEpochOne {
-		t.Errorf("outcome of in-log = %v, expected applied in epoch 1", outcome)
-	}
-	stolen := must(admin.List(t.Context(), &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "stolen"})).Objects[0]
-	if !stolen.GetIdentity().GetBlocked() {
-		t.Errorf("identity = %v, expected it to be blocked", stolen)
-	}
+	runOnEveryFixture(t, func(f fixture) {
+		options := f.startController(f.loadControllerConfig())
+		f.checkContent(options, "printer", "wms")
+		admin := f.newClient("admin.pem", options)
+		if outcome := must(admin.ResolveRequest(f.Context(), "in-log")); !outcome.Applied || outcome.Index <= firstIndexOfEpochOne {
+			f.Errorf("outcome of in-log = %v, expected applied in epoch 1", outcome)
+		}
+		stolen := must(admin.List(f.Context(), &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_IDENTITY}, Name: "stolen"})).Objects[0]
+		if !stolen.GetIdentity().GetBlocked() {
+			f.Errorf("identity = %v, expected it to be blocked", stolen)
+		}
+	})
 }
 
 func TestBackupRestores(t *testing.T) {
-	f := copyFixture(t)
-	config := f.loadControllerConfig()
-	config.DataDirectory = t.TempDir()
-	must(bootstrap.Restore(config, bytes.NewReader(f.readFile("backup")), 0))
-	f.checkContent(f.startController(config), "wms")
+	runOnEveryFixture(t, func(f fixture) {
+		f.checkContent(f.startController(f.restoreBackup("backup")), "wms")
+	})
 }
 
 func TestRouterStateLoads(t *testing.T) {
-	config := must(nodeconfig.LoadRouter(copyFixture(t).resolvePath("edge/router.yaml")))
-	state := must(controllers.LoadStateStore(config.DataDirectory, must(pki.LoadCredentials(config.CredentialsFile))))
-	saved := state.Config()
-	if saved.GetName() != "edge" || len(saved.Hosted) != 1 || saved.Hosted[0].Target != "127.0.0.1:18403" || state.FindController(1).GetName() != "c1" {
-		t.Errorf("config = %v, expected router edge with one terminator and controller c1", saved)
-	}
-	if epoch, counter := state.ClusterEpoch(), state.FindDiskCounter(1); epoch.GetNumber() != 1 || counter.GetCounter() == 0 {
-		t.Errorf("epoch = %v, disk counter = %v, expected epoch 1 and a counter", epoch, counter)
-	}
+	runOnEveryFixture(t, func(f fixture) {
+		config := must(nodeconfig.LoadRouter(f.resolvePath("edge/router.yaml")))
+		state := must(controllers.LoadStateStore(config.DataDirectory, must(pki.LoadCredentials(config.CredentialsFile))))
+		saved := state.Config()
+		if saved.GetName() != "edge" || len(saved.Hosted) != 1 || saved.Hosted[0].Target != "127.0.0.1:18403" || state.FindController(1).GetName() != "c1" {
+			f.Errorf("config = %v, expected router edge with one terminator and controller c1", saved)
+		}
+		if epoch, counter := state.ClusterEpoch(), state.FindDiskCounter(1); epoch.GetNumber() != 1 || counter.GetCounter() == 0 {
+			f.Errorf("epoch = %v, disk counter = %v, expected epoch 1 and a counter", epoch, counter)
+		}
+	})
 }
 
 func TestKeyFilesLoad(t *testing.T) {
-	f := copyFixture(t)
-	root := must(pki.LoadRoot(f.resolvePath("root-key.pem")))
-	for _, expected := range []struct {
-		path, name string
-		role       pki.Role
-	}{
-		{"admin.pem", "admin", pki.RoleIdentity},
-		{"scanner.pem", "scanner", pki.RoleIdentity},
-		{"edge/credentials.pem", "edge", pki.RoleRouter},
-		{"c1/credentials.pem", "c1", pki.RoleController},
-	} {
-		actual := must(pki.LoadCredentials(f.resolvePath(expected.path)))
-		if actual.Name != expected.name || actual.Role != expected.role || !slices.Equal(actual.Controllers, []string{"127.0.0.1:18401"}) {
-			t.Errorf("name=%s role=%s controllers=%v, expected %+v and one address", actual.Name, actual.Role, actual.Controllers, expected)
+	runOnEveryFixture(t, func(f fixture) {
+		root := must(pki.LoadRoot(f.resolvePath("root-key.pem")))
+		for _, expected := range []struct {
+			path, name string
+			role       pki.Role
+		}{
+			{"admin.pem", "admin", pki.RoleIdentity},
+			{"scanner.pem", "scanner", pki.RoleIdentity},
+			{"edge/credentials.pem", "edge", pki.RoleRouter},
+			{"c1/credentials.pem", "c1", pki.RoleController},
+		} {
+			actual := must(pki.LoadCredentials(f.resolvePath(expected.path)))
+			if actual.Name != expected.name || actual.Role != expected.role || !slices.Equal(actual.Controllers, []string{"127.0.0.1:18401"}) {
+				f.Errorf("name=%s role=%s controllers=%v, expected %+v and one address", actual.Name, actual.Role, actual.Controllers, expected)
+			}
+			if actual.ClusterID != root.ClusterID || !bytes.Equal(pki.EncodeRoots(actual.Roots), f.readFile("ca.pem")) {
+				f.Errorf("%s has cluster_id=%s or roots other than those of root-key.pem and ca.pem", expected.path, actual.ClusterID)
+			}
 		}
-		if actual.ClusterID != root.ClusterID || !bytes.Equal(pki.EncodeRoots(actual.Roots), f.readFile("ca.pem")) {
-			t.Errorf("%s has cluster_id=%s or roots other than those of root-key.pem and ca.pem", expected.path, actual.ClusterID)
-		}
-	}
+	})
 }
 
 func TestClientStateLoads(t *testing.T) {
-	admin := must(apiclient.Open(copyFixture(t).resolvePath("admin.pem"), apiclient.Options{}))
-	defer admin.Close()
-	if index := admin.Index(); index <= firstIndexOfEpochOne {
-		t.Errorf("index=%d, expected that of a write in epoch 1", index)
-	}
+	runOnEveryFixture(t, func(f fixture) {
+		admin := must(apiclient.Open(f.resolvePath("admin.pem"), apiclient.Options{}))
+		defer admin.Close()
+		if index := admin.Index(); index <= firstIndexOfEpochOne {
+			f.Errorf("index=%d, expected that of a write in epoch 1", index)
+		}
+	})
 }

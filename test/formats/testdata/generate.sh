@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: generate.sh OUTPUT_DIRECTORY, with holdfast on PATH and ports 9470, 18401 and 18402 free.
+# Usage: generate.sh OUTPUT_DIRECTORY, with holdfast on PATH and ports 9470 and 18401 to 18404 free.
 # Writes the files of a throwaway cluster. Run it once for each new format version.
 set -euo pipefail
 mkdir "$1"
@@ -36,7 +36,35 @@ router_pid=$!
 printf 'kind: Service\nname: printer\n' | holdfast apply -f - --request-id in-log
 holdfast block stolen
 sleep 3
+
+# One circuit gives the access log and the presence file their content.
+holdfast host --identity scanner.pem --service wms --target 127.0.0.1:18401 &
+host_pid=$!
+until holdfast ping wms --identity scanner.pem --count 1; do sleep 0.2; done
+sleep 2
+stop_process "$host_pid"
 stop_process "$router_pid"
+stop_process "$controller_pid"
+
+# An enrollment that reaches no controller leaves its key. The restart also seals the access log's segment.
+enroll_interrupted() { holdfast enroll --token - --name interrupted --out interrupted.pem < enrollment-token; }
+enroll_interrupted || cp interrupted.pem.pending pending-key
+start_controller
+enroll_interrupted
+mv pending-key interrupted.pem.pending
 stop_process "$controller_pid"
 find . \( -name '*.lock' -o -name LOCK -o -type s \) -delete
 cp -r . "$output_directory"
+
+# A block stays pending only without quorum, which takes a second voter that stops.
+start_controller
+holdfast cluster add --member c2,west,127.0.0.1:18404 --root-key root-key.pem --out .
+sed -i 's/^metrics_listen.*/metrics_listen: "off"/' c2/controller.yaml
+holdfast controller run --config c2/controller.yaml &
+second_pid=$!
+until holdfast cluster status | grep -q '^c2 .* voter  *ready'; do sleep 0.2; done
+stop_process "$second_pid"
+sleep 3
+holdfast block scanner
+holdfast backup --out "$output_directory/backup-with-block"
+cp c1/data/blocks.json "$output_directory/blocks.json"

@@ -4,10 +4,13 @@ attributes: [scanner]
 ---
 kind: Identity
 name: stolen
+role: viewer
 ---
 kind: Service
 name: wms
 attributes: [warehouse]
+addresses: [wms.example, 10.20.0.0/24]
+ports: [tcp/80, udp/161]
 ---
 kind: Router
 name: edge
@@ -24,3 +27,15 @@ name: wms-direct
 service: wms
 router: edge
 target: 127.0.0.1:18403
+---
+kind: Policy
+name: scanners-bind-warehouse
+action: bind
+identities: {any_of: [scanner]}
+services: {any_of: [warehouse]}
+---
+kind: Policy
+name: everyone-uses-edge
+action: use_router
+identities: {all: true}
+routers: {all: true}
