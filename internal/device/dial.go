@@ -176,7 +176,8 @@ func (d *dial) tryOpen(now clock.Instant) bool {
 // handleExhaustion runs when no offered listener is left, and reports whether the dial has ended.
 func (d *dial) handleExhaustion(now clock.Instant) bool {
 	t := d.target
-	if d.isRefused && d.FailsOnRefusal {
+	// A refused token says nothing about the listener, and the dial is repeated with another.
+	if d.FailsOnRefusal && d.isRefused && !isProofRefusal(d.err) {
 		d.finish(nil, d.err)
 		return true
 	}

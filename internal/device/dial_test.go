@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -274,4 +275,20 @@ func TestRefusalsShareOneBudget(t *testing.T) {
 	if stats := device.Stats(); stats.Resolves > roundLimit || stats.DialAttempts > dialCount*roundLimit {
 		t.Errorf("stats=%+v after %s, expected at most %d rounds", stats, elapsed, roundLimit)
 	}
+}
+
+// The host has learned that the key of the client's token was revoked, and the client has not.
+func TestRefusedTokenIsNoRefusalOfTheDial(t *testing.T) {
+	n := newTestNetwork(t, lan)
+	n.listsService = true
+	n.startHost()
+	n.runFor(time.Second)
+	device := n.newDevice(nil)
+	n.revokedKey = &token.SigningKey{ID: token.KeyID{Controller: 1, Key: 2}, Private: testIssuer.SigningKey(2)}
+	device.logIn()
+	n.revokedKey = nil
+	_, err := device.await(30*time.Second, func(done func(error)) Cancel {
+		return device.Dial(n.now, DialRequest{Service: testService, Network: "tcp", FailsOnRefusal: true}, func(_ *Channel, err error) { done(err) })
+	})
+	n.requireNoError(err)
 }

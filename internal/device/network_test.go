@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 )
 
 // testNetwork runs Machines in simulated time against scripted routers. It is also their clock.
@@ -25,6 +26,8 @@ type testNetwork struct {
 	routers []*testRouter
 	testController
 	deviceCount int
+	// revokedKey, if set, signs tokens, and is in no key set but that of their logins.
+	revokedKey *token.SigningKey
 }
 
 type routerState uint8

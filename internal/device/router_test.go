@@ -216,7 +216,14 @@ func (n *testNetwork) issueSession(credentials *pki.Credentials, login *wirev1.L
 	if n.listsService {
 		issued.ServiceIDs = []ids.Service{testServiceID}
 	}
-	reply := &wirev1.LoginReply{Token: must(token.IssueSession(testKey, issued)), LifetimeMs: uint32(testTokenLifetime.Milliseconds()), Index: n.index, KeySet: certified}
+	key, keySet := testKey, certified
+	if n.revokedKey != nil {
+		key = *n.revokedKey
+		keys := &wirev1.KeySet{Keys: []*wirev1.PublicSigningKey{testKeySet.Keys[0], {ControllerId: 1, KeyId: key.ID.Key, PublicKey: key.Private[32:]}}}
+		keySet = must(token.CertifyKeySet(testIssuer, keys))
+		issued.KeySetHash = token.HashKeySet(keys)
+	}
+	reply := &wirev1.LoginReply{Token: must(token.IssueSession(key, issued)), LifetimeMs: uint32(testTokenLifetime.Milliseconds()), Index: n.index, KeySet: keySet}
 	if login.WithView {
 		reply.View = newViewMessage(n.index, testService).GetLookup()
 	}
