@@ -177,6 +177,9 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 		entry.checkedIndex = reply.Index
 		entry.denial = nil
 		e.releaseHeldFrames(entry, true)
+		if entry == own && entry.terminator.isStatementOutdated && !e.pool.IsOutdatedAnswer(reply.Index) {
+			entry.terminator.requestRebind()
+		}
 	}
 }
 

@@ -110,8 +110,8 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	affected := e.terminators.Select(isAffected)
 	for _, bound := range affected {
 		e.recheckAccess(now, &bound.own, changes.RevocationIndex)
-		if bound.presence.HostId != 0 && bound.presence.Online && (changes.Everything || services[bound.presence.ServiceId]) {
-			bound.host.conn.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Rebind{Rebind: &wirev1.Rebind{Binding: bound.presence.Binding}}})
+		if changes.Everything || services[bound.presence.ServiceId] {
+			bound.requestRebind()
 		}
 	}
 	hasNamedIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return e.accessCounts[ids.Identity(id)] > 0 })

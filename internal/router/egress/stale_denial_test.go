@@ -60,24 +60,30 @@ func (e *judgedEgress) runFor(duration time.Duration) {
 	}
 }
 
+func startEgress(t *testing.T, judges ...*judgingController) *judgedEgress {
+	environment := &machine.Environment{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
+	state, err := controllers.LoadStateStore("", &pki.Credentials{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e := &judgedEgress{now: 1}
+	e.Egress = New(e.now, environment, Options{Pool: controllers.NewPool(e.now, environment, controllers.Options{Clock: clock.System{}, State: state, Handler: e})})
+	for index, controller := range judges {
+		controller.network = e
+		if controller.session, err = e.pool.Add(e.now, ids.Controller(index+1), nil, controller); err != nil {
+			t.Fatal(err)
+		}
+	}
+	e.runFor(100 * time.Millisecond)
+	return e
+}
+
 // Access was granted at index 1 and deleted at index 2, which is all that the near follower has applied.
 func TestOnlyTheLeaderDeniesARecentOpen(t *testing.T) {
 	for _, isGrantedAgain := range []bool{true, false} {
-		environment := &machine.Environment{Random: rand.New(rand.NewPCG(1, 2)), Logger: slog.New(slog.DiscardHandler)}
-		state, err := controllers.LoadStateStore("", &pki.Credentials{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		e := &judgedEgress{now: 1}
-		e.Egress = New(e.now, environment, Options{Pool: controllers.NewPool(e.now, environment, controllers.Options{Clock: clock.System{}, State: state, Handler: e})})
-		follower := &judgingController{network: e, status: &wirev1.Status{Ready: true, Index: 2}, delay: time.Millisecond, denies: true}
-		leader := &judgingController{network: e, status: &wirev1.Status{Ready: true, Index: 2, IsLeader: true}, delay: 70 * time.Millisecond, denies: !isGrantedAgain}
-		for index, controller := range []*judgingController{follower, leader} {
-			if controller.session, err = e.pool.Add(e.now, ids.Controller(index+1), nil, controller); err != nil {
-				t.Fatal(err)
-			}
-		}
-		e.runFor(100 * time.Millisecond)
+		follower := &judgingController{status: &wirev1.Status{Ready: true, Index: 2}, delay: time.Millisecond, denies: true}
+		leader := &judgingController{status: &wirev1.Status{Ready: true, Index: 2, IsLeader: true}, delay: 70 * time.Millisecond, denies: !isGrantedAgain}
+		e := startEgress(t, follower, leader)
 
 		bound := &terminator{presence: &wirev1.Presence{Binding: 7}}
 		e.terminators.Set(7, bound)
@@ -89,6 +95,36 @@ func TestOnlyTheLeaderDeniesARecentOpen(t *testing.T) {
 		e.runFor(protocol.ReportInterval + 200*time.Millisecond)
 		if entry := e.accesses.Values()[0]; (entry.denial == nil) != isGrantedAgain || entry.isHeld {
 			t.Errorf("is_granted_again=%t: denial=%v is_held=%t", isGrantedAgain, entry.denial, entry.isHeld)
+		}
+	}
+}
+
+// hostConn counts the requests to bind again.
+type hostConn struct {
+	protocol.Conn
+	rebindCount int
+}
+
+func (c *hostConn) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
+	if message.(*wirev1.EdgeMessage).GetRebind() != nil {
+		c.rebindCount++
+	}
+}
+
+// The service's addresses changed at index 2.
+func TestHostRepeatsBindThatALaggingControllerAnswered(t *testing.T) {
+	for bindIndex, expectedCount := range map[uint64]int{1: 1, 2: 0} {
+		changes := &wirev1.Changes{RevocationIndex: 2, Services: []uint32{3}}
+		e := startEgress(t, &judgingController{status: &wirev1.Status{Ready: true, Index: 2, Changes: changes}, delay: time.Millisecond})
+		conn := &hostConn{}
+		presence := &wirev1.Presence{Binding: 7, ServiceId: 3, HostId: 5, HostKey: make([]byte, 32), Online: true}
+		e.runFor(2 * protocol.HeartbeatInterval)
+		if err := e.Bind(e.now, NewHost(conn), presence, &wirev1.BindReply{Index: bindIndex}); err != nil {
+			t.Fatal(err)
+		}
+		e.runFor(3 * protocol.HeartbeatInterval)
+		if conn.rebindCount != expectedCount {
+			t.Errorf("bind_index=%d: rebind_count=%d, expected %d", bindIndex, conn.rebindCount, expectedCount)
 		}
 	}
 }

@@ -44,6 +44,9 @@ type terminator struct {
 	own access
 	// sessionExpiryMs is when a staff host's session ends, in cluster time, or 0 for any other host.
 	sessionExpiryMs int64
+	// isStatementOutdated says that the host's last bind was answered by a controller that
+	// had not applied every announced change, so the host may hold the service's old addresses.
+	isStatementOutdated bool
 }
 
 // Bind adds or updates a terminator that grant allows. grant is nil for one that the router hosts.
@@ -82,10 +85,19 @@ func (e *Egress) Bind(now clock.Instant, host *Host, presence *wirev1.Presence, 
 	if grant.GetRequiresSession() {
 		bound.sessionExpiryMs = max(1, grant.SessionExpiryMs)
 	}
-	if grant != nil && e.pool.IsOutdatedAnswer(grant.Index) {
+	bound.isStatementOutdated = grant != nil && e.pool.IsOutdatedAnswer(grant.Index)
+	if bound.isStatementOutdated {
 		e.checks.Defer(&bound.own)
 	}
 	return nil
+}
+
+// requestRebind makes a device repeat its bind, whose reply has the service's addresses and ports.
+func (t *terminator) requestRebind() {
+	t.isStatementOutdated = false
+	if t.presence.HostId != 0 && t.presence.Online {
+		t.host.conn.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Rebind{Rebind: &wirev1.Rebind{Binding: t.presence.Binding}}})
+	}
 }
 
 // Unbind handles a host's Unbind.
