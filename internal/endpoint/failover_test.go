@@ -438,3 +438,28 @@ func TestIdleCloseCrossesDeadRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestLastAcknowledgmentFollowsCloseOfCircuit(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	var delayed []testFrame
+	n.intercept = func(frame *testFrame) bool {
+		isFromClient := frame.direction == toHost && frame.header.Kind == protocol.KindSegment
+		if isFromClient {
+			delayed = append(delayed, *frame)
+		}
+		return !isFromClient
+	}
+	must(host.Write(n.now, []byte("reply")))
+	host.Close(n.now)
+	n.run(time.Second)
+	if !client.HasEnded() || host.HasEnded() || host.machine.IsAttached() {
+		t.Fatalf("client_ended=%t host_ended=%t, expected a host that has lost its circuit", client.HasEnded(), host.HasEnded())
+	}
+	for _, frame := range delayed {
+		n.deliver(frame)
+	}
+	if !host.HasEnded() || host.Err() != nil {
+		t.Errorf("host_ended=%t error = %v, expected a complete stream", host.HasEnded(), host.Err())
+	}
+}

@@ -21,7 +21,8 @@ type hostEnd struct {
 	// session is nil once the stream is accepted and the client has used the stream's key.
 	session *session
 
-	// association and sequence name the circuit. association is nil while there is none.
+	// association and sequence name the circuit. association is nil while there is none,
+	// except that a stream whose output has ended keeps both, to receive its last acknowledgment.
 	association *association
 	sequence    uint64
 	// expiresAt is when a stream without a circuit ends, and is clock.Never otherwise.
@@ -91,9 +92,15 @@ func (h *hostEnd) leaveCircuit() {
 
 // closeCircuit applies a router's close: CIRCUIT_LOST leaves the client resumeWithin to resume, and any other cause resets.
 func (h *hostEnd) closeCircuit(now clock.Instant, cause error, resumeWithin time.Duration) {
-	h.leaveCircuit()
-	if h.failure == nil && errors.Is(cause, apierror.CircuitLost) {
-		h.expiresAt = now.Add(resumeWithin)
+	canResume := h.failure == nil && errors.Is(cause, apierror.CircuitLost)
+	if canResume && h.machine.IsWriteClosed() {
+		// A client closes its circuit right after its last acknowledgment, which this close may have overtaken.
+		h.machine.Detach()
+	} else {
+		h.leaveCircuit()
+	}
+	if canResume {
+		h.expiresAt = min(h.expiresAt, now.Add(resumeWithin))
 	} else {
 		h.fail(now, cause)
 	}

@@ -160,7 +160,11 @@ func (m *Machine) MaxCounter() uint64 { return max(m.counter, m.receiver.highest
 // afterwards, and removes a replayed datagram before. After an error it must abort the stream.
 func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) error {
 	if m.link == linkDetached {
-		return nil
+		if m.isStopped {
+			return nil
+		}
+		// An acknowledgment that was in flight may still complete the stream.
+		return m.receiveAck(now, route, incoming, false)
 	}
 	isNewest := m.IsNewest(incoming.Counter)
 	if isNewest {
