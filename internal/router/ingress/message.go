@@ -72,7 +72,8 @@ func (t *Ingress) continueInquiry(now clock.Instant, target *listener) {
 		reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
 		t.abandonListener(now, target, reason)
 	case silence >= offlineTimeout && !target.isListed && target.awaitedSince != 0:
-		t.abandonListener(now, target, newError(apierror.CircuitLost, "the listener has been offline for %s", offlineTimeout))
+		// After CIRCUIT_LOST the client would wait as long again for the same listener.
+		t.abandonListener(now, target, newError(apierror.NoTerminator, "the listener has been offline for %s", offlineTimeout))
 	case silence >= protocol.AuditTimeout:
 		t.endInquiry(target)
 	default:
