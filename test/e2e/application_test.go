@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -76,8 +77,9 @@ func TestPingShowsPathAndDrainAvoidsRouter(t *testing.T) {
 	service := c.startEchoService()
 	pingService := func() []string {
 		reply := decodeOutput[pingDocument](c.runAs("scanner", "ping", "wms", "--router", "edge-1", "--count", "1")).Replies[0]
-		if len(reply.Path) != 3 || reply.Path[0] != "edge-1" || !strings.HasPrefix(reply.Path[1], "transit-") || reply.Path[2] != "edge-2" || reply.RoundTripMilliseconds <= 0 {
-			t.Fatalf("reply = %+v, expected a round trip from edge-1 through a transit router to edge-2", reply)
+		// On a busy machine, measured round trips can make a path through two transit routers the shortest.
+		if !regexp.MustCompile(`^edge-1( transit-\d)+ edge-2$`).MatchString(strings.Join(reply.Path, " ")) || reply.RoundTripMilliseconds <= 0 {
+			t.Fatalf("reply = %+v, expected a round trip from edge-1 through transit routers to edge-2", reply)
 		}
 		return reply.Path
 	}

@@ -96,6 +96,24 @@ func TestStreamSurvivesTransitCrashWithNoController(t *testing.T) {
 	stream.requireProgress("the stream flows on its backup path")
 }
 
+func TestProxyConnectsWithEveryControllerPaused(t *testing.T) {
+	t.Parallel()
+	c := startDevCluster(t)
+	service := c.startEchoService()
+	startStream(t, service.proxyAddress)
+	circuit := c.waitForTransitCircuit()
+	pauseNodes(c.Controllers...)
+	connects := startWorkload(t, func(uint64) error { return checkEcho(service.proxyAddress) })
+	connects.requireProgress("connections open while the controllers seem alive")
+	waitUntil(t, convergenceTimeout, "the ingress has no controller", func() error {
+		count := readMetric(t, c.findNode("edge-1"), "holdfast_router_controllers_ready")
+		return checkCondition(count == "0", "controller count = %s", count)
+	})
+	connects.requireProgress("connections open with no controller")
+	c.findNode(circuit.Path[1]).kill()
+	connects.requireProgress("connections open without their transit router")
+}
+
 func TestHostingRecoversWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	c := startDevCluster(t)
