@@ -3,6 +3,7 @@ package clock
 import (
 	"container/heap"
 	"math"
+	"time"
 )
 
 // Never is later than every reading of a clock.
@@ -22,7 +23,22 @@ func (t *Timer) IsScheduled() bool { return t.position != 0 }
 // Queue is the deadline heap of a sans-I/O state machine. The order in which
 // timers fire depends only on the calls made. The zero value is ready to use.
 // It is not safe for concurrent use.
-type Queue struct{ timers timerHeap }
+type Queue struct {
+	timers timerHeap
+	// MeasureGrace returns for how long an answer may be late because the
+	// process that advances the queue is short of CPU. It is nil in simulated time.
+	MeasureGrace func() time.Duration
+}
+
+// ExtendWait returns now if a wait that started at startedAt has
+// outlasted the process's own lateness, and otherwise when to ask again.
+func (q *Queue) ExtendWait(now, startedAt Instant) Instant {
+	if q.MeasureGrace == nil {
+		return now
+	}
+	grace := q.MeasureGrace()
+	return max(now, min(startedAt.Add(grace), now.Add(grace/2)))
+}
 
 // Schedule sets the deadline of timer. Never cancels it.
 func (q *Queue) Schedule(timer *Timer, deadline Instant) {

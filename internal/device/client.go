@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
@@ -21,6 +23,8 @@ const (
 	// directoryTimeout covers a silent name server and a slow path.
 	directoryTimeout     = 30 * time.Second
 	shutdownPollInterval = 5 * time.Millisecond
+	// minAdmissionTimeout keeps a short pause of the process from failing an operation before its deadline.
+	minAdmissionTimeout = time.Second
 )
 
 // Options configures a Client.
@@ -90,9 +94,12 @@ func (c *Client) Run(function func(now clock.Instant, machine *Machine)) {
 }
 
 // Await starts an operation with the lock held, and returns the error that it passes to done.
-// If ctx ends first, the operation is canceled.
+// If ctx ends first, the operation is canceled. It fails with OVERLOADED, unstarted, if the process stays short of CPU.
 func (c *Client) Await(ctx context.Context, start func(now clock.Instant, machine *Machine, done func(error)) Cancel) error {
 	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := admission.Wait(ctx, computeAdmissionTimeout(ctx)); err != nil {
 		return err
 	}
 	type outcome struct {
@@ -116,6 +123,15 @@ func (c *Client) Await(ctx context.Context, start func(now clock.Instant, machin
 		c.Run(func(now clock.Instant, _ *Machine) { cancel(now, ctx.Err()) })
 		return (<-outcomes).err
 	}
+}
+
+// computeAdmissionTimeout returns a third of the time until the deadline of ctx. An
+// operation that started later would rarely complete, and would prolong the overload.
+func computeAdmissionTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return max(time.Until(deadline)/3, minAdmissionTimeout)
+	}
+	return math.MaxInt64
 }
 
 // Done is closed by Close.

@@ -224,9 +224,15 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 }
 
 func (d *dial) handleTimeout(now clock.Instant) {
-	if !d.channel.stream.IsAnswered() {
-		d.handleSilence(now, apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", d.channel.remote.hostID, d.Service))
+	if d.channel.stream.IsAnswered() {
+		return
 	}
+	timers := d.target.machine.config.Timers
+	if until := timers.ExtendWait(now, d.channel.attachedAt); until > now {
+		timers.Schedule(&d.timer, until)
+		return
+	}
+	d.handleSilence(now, apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", d.channel.remote.hostID, d.Service))
 }
 
 // handleSilence makes new dials prefer other listeners, and keeps the offer current. A dial without
@@ -244,7 +250,8 @@ func (d *dial) handleSilence(now clock.Instant, cause error) {
 		d.channel.stream.Fail(now, cause)
 		return
 	}
-	m.config.Timers.Schedule(&d.timer, now.Add(connectStagger))
+	// Each check costs a resolve, so an open that is queued at a busy host is checked ever less often.
+	m.config.Timers.Schedule(&d.timer, now.Add(max(connectStagger, now.Sub(d.startedAt)/4)))
 	if !d.channel.isDetached() {
 		d.channel.requestCircuit()
 		m.invalidate(now)

@@ -1,12 +1,17 @@
 package endpoint
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
+
+// maxOffloadWait is how long a handshake may wait for admission.
+const maxOffloadWait = 2 * time.Second
 
 var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
 
@@ -27,7 +32,9 @@ type Driver struct {
 }
 
 // NewDriver returns an unlocked Driver.
-func NewDriver() *Driver { return &Driver{wakeAt: clock.Never} }
+func NewDriver() *Driver {
+	return &Driver{wakeAt: clock.Never, timers: clock.Queue{MeasureGrace: admission.MeasureGrace}}
+}
 
 // Lock takes the lock and reads the clock.
 func (d *Driver) Lock() { d.LockWithBatch(nil) }
@@ -83,10 +90,12 @@ func (d *Driver) Batch() *transport.Batch {
 	return d.batch
 }
 
-// Offload implements Config.Offload with a goroutine.
+// Offload implements Config.Offload with a goroutine, which yields to established streams.
 func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
 	go func() {
-		work()
+		if admission.Wait(context.Background(), maxOffloadWait) == nil {
+			work()
+		}
 		d.Lock()
 		defer d.Unlock()
 		done(d.now)

@@ -41,7 +41,8 @@ type Config struct {
 	MemoryLimit int64
 	// StreamLimit bounds one identity's streams at this endpoint's listeners.
 	StreamLimit int
-	// Offload runs work without the lock, and then done with it. If it is nil, both run at once.
+	// Offload runs work without the lock, and then done with it. It skips work in a process that is short of CPU.
+	// If it is nil, both run at once.
 	Offload func(work func(), done func(now clock.Instant))
 	// RefreshKeys asks for a KeysRequest, because a listener could not verify a caller's signing key.
 	RefreshKeys func(now clock.Instant)

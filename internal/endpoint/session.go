@@ -135,8 +135,18 @@ func (h *handshake) start(now clock.Instant) {
 	clusterTime := l.endpoint.trust.ClusterTime()
 	key, service, segment := l.key, l.service, h.opens[0].segment
 	var result *session
-	work := func() { result = verifyHello(key, verifier, trustError, service, clusterTime, segment) }
-	done := func(now clock.Instant) { h.finish(now, result) }
+	hasRun := false
+	work := func() {
+		hasRun = true
+		result = verifyHello(key, verifier, trustError, service, clusterTime, segment)
+	}
+	done := func(now clock.Instant) {
+		if !hasRun {
+			// A client that still waits repeats its open.
+			h.opens = nil
+		}
+		h.finish(now, result)
+	}
 	if offload := l.endpoint.config.Offload; offload != nil {
 		offload(work, done)
 		return
@@ -182,7 +192,7 @@ func (h *handshake) finish(now clock.Instant, result *session) {
 	delete(l.handshakes, h.id)
 	opens := h.opens
 	switch {
-	case l.isClosed:
+	case l.isClosed || len(opens) == 0:
 		opens = nil
 	case result == nil:
 		// A router may have altered this copy, and not the others.

@@ -165,6 +165,7 @@ func (s *Stream) handleTimer(now clock.Instant) {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}
+	s.machine.Excuse(now, s.endpoint.config.Timers)
 	isOverdue := s.machine.Advance(now)
 	s.update(now)
 	if isOverdue && s.failure == nil {

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 
+	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
@@ -57,6 +59,21 @@ func (r *Router) readFrames(conn connection, handle func(now clock.Instant, fram
 		}
 		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { handle(now, frame) })
 	}
+}
+
+// admitDevices makes the public-key work of a device's TLS handshake yield to
+// established connections. config has a GetConfigForClient, and is modified.
+func admitDevices(config *tls.Config) *tls.Config {
+	selectConfig := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, protocol.Edge) {
+			if err := admission.Wait(hello.Context(), transport.HandshakeTimeout/2); err != nil {
+				return nil, err
+			}
+		}
+		return selectConfig(hello)
+	}
+	return config
 }
 
 func (r *Router) serveConnection(secured *tls.Conn) {

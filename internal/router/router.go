@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -116,12 +117,13 @@ func Start(options Options) (*Router, error) {
 		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
 		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig,
 	})
+	r.node.Timers.MeasureGrace = admission.MeasureGrace
 	r.runStep(nil, func(now clock.Instant) {
 		r.handleConfig(state.Config(), true)
 		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })
 	})
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.logger) })
-	serverTLS := transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger)
+	serverTLS := admitDevices(transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger))
 	r.workers.Go(func() { transport.ServeTLS(r.listener, serverTLS, r.serveConnection) })
 	r.workers.Go(r.runTimers)
 	return r, nil

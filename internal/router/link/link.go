@@ -67,6 +67,7 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 // checkLiveness is the link's timer.
 func (l *Link) checkLiveness(now clock.Instant) {
 	l.detector.Receive(l.conn.LastReceived())
+	l.detector.Excuse(now, &l.table.Timers)
 	if l.detector.Check(now) {
 		l.sendProbe(now)
 	}

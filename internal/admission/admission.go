@@ -1,0 +1,125 @@
+// Package admission keeps a process that is short of CPU from adding to its own load. New work waits
+// until work in progress has had its turn, and the process's own lateness is not blamed on its peers.
+//
+// Both rest on one measurement. A round ends when the sockets that were readable
+// and the goroutines that were runnable at its start have been served.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+)
+
+const (
+	// creditPerProcessor is the number of callers that one round admits, for each processor.
+	creditPerProcessor = 4
+	// graceRounds covers an exchange in which every hop is as late as this process.
+	graceRounds = 16
+	// maxGrace lets even a saturated process find a dead peer.
+	maxGrace = 4 * time.Second
+	// MeasureGrace starts a round if the last one is older than sampleInterval. A mean older than maxSampleAge is discarded.
+	sampleInterval = 20 * time.Millisecond
+	maxSampleAge   = time.Second
+	// A round counts as at most four times the mean plus outlierMargin, so that one pause changes little.
+	outlierMargin = 4 * time.Millisecond
+)
+
+// gate admits roundCredit callers in each round. It is safe for concurrent use.
+type gate struct {
+	roundCredit int
+	// awaitRound returns at the end of a round. One goroutine at a time calls it.
+	awaitRound func()
+
+	mutex sync.Mutex
+	// admittedCount counts the callers since the last round.
+	admittedCount int
+	// waiters holds a chan struct{} for each waiting caller, oldest first.
+	waiters list.List
+	// isRunning says that a round is in progress.
+	isRunning bool
+	// meanRound is the moving average of the rounds' durations. The last one ended at measuredAt.
+	meanRound  time.Duration
+	measuredAt time.Time
+}
+
+// processGate is global, because the poller and the run queue are.
+var processGate = gate{roundCredit: creditPerProcessor * runtime.GOMAXPROCS(0), awaitRound: awaitRound}
+
+// Wait returns nil when the caller may start new work. Callers are admitted in
+// their order of arrival. It fails with OVERLOADED after timeout, or with the error of ctx.
+func Wait(ctx context.Context, timeout time.Duration) error { return processGate.wait(ctx, timeout) }
+
+// MeasureGrace returns for how long an answer may be late because of this process alone. It does not block.
+func MeasureGrace() time.Duration { return processGate.measureGrace() }
+
+func (g *gate) wait(ctx context.Context, timeout time.Duration) (err error) {
+	g.mutex.Lock()
+	if g.admittedCount < g.roundCredit {
+		if g.admittedCount++; g.admittedCount == g.roundCredit {
+			g.startRounds()
+		}
+		g.mutex.Unlock()
+		return nil
+	}
+	admitted := make(chan struct{})
+	element := g.waiters.PushBack(admitted)
+	g.mutex.Unlock()
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-admitted:
+		return nil
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-timer.C:
+		err = apierror.New(apierror.Overloaded, "this process is short of CPU, and did not start the operation within %s", timeout.Round(time.Millisecond))
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.waiters.Remove(element)
+	return err
+}
+
+func (g *gate) measureGrace() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if time.Since(g.measuredAt) >= sampleInterval {
+		g.startRounds()
+	}
+	return min(graceRounds*g.meanRound, maxGrace)
+}
+
+// startRounds requires mutex.
+func (g *gate) startRounds() {
+	if g.isRunning {
+		return
+	}
+	g.isRunning = true
+	startedAt := time.Now()
+	if startedAt.Sub(g.measuredAt) > maxSampleAge {
+		g.meanRound = 0
+	}
+	go g.runRounds(startedAt)
+}
+
+// runRounds returns after a round that leaves credit.
+func (g *gate) runRounds(startedAt time.Time) {
+	for isRunning := true; isRunning; {
+		g.awaitRound()
+		g.mutex.Lock()
+		g.measuredAt = time.Now()
+		g.meanRound += (min(g.measuredAt.Sub(startedAt), 4*g.meanRound+outlierMargin) - g.meanRound) / 4
+		startedAt = g.measuredAt
+		for g.admittedCount = 0; g.admittedCount < g.roundCredit && g.waiters.Len() > 0; g.admittedCount++ {
+			close(g.waiters.Remove(g.waiters.Front()).(chan struct{}))
+		}
+		isRunning = g.admittedCount == g.roundCredit
+		g.isRunning = isRunning
+		g.mutex.Unlock()
+	}
+}
