@@ -240,3 +240,30 @@ func TestConfigurationChangesCloseCircuitsAndDenyDials(t *testing.T) {
 		cancel()
 	}
 }
+
+// Each dial follows the acknowledgment of its grant at once, when followers may not have applied it and every cache is older.
+func TestDialSucceedsJustAfterItsGrant(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), 10*time.Minute)
+	dialer := c.openDialer()
+	for round := range 100 {
+		for _, attribute := range []string{"none", "device"} {
+			puts := []*apiv1.Object{{Body: &apiv1.Object_Identity{Identity: &apiv1.Identity{Name: dialerName, Attributes: []string{attribute}}}}}
+			request := &apiv1.ApplyRequest{RequestId: fmt.Sprint(attribute, round), Transaction: &apiv1.Transaction{Puts: puts}}
+			c.requireNoError(waitUntil(convergenceTimeout, func() error {
+				_, err := c.admin[round%len(c.admin)].config.Apply(t.Context(), request)
+				return err
+			}))
+			if attribute == "none" {
+				c.requireNoError(waitUntil(degradedRevocationBound, func() error {
+					if result := c.performDial(dialer, echoService); result.Code != sdk.ErrPermissionDenied.Error() {
+						return fmt.Errorf("round=%d: code=%s, expected a denial", round, result.Code)
+					}
+					return nil
+				}))
+			} else if result := c.performDial(dialer, echoService); result.Code != codeOK {
+				t.Errorf("round=%d: %s", round, result.Message)
+			}
+		}
+	}
+}

@@ -48,6 +48,9 @@ type access struct {
 	// floor is the greatest index that is claimed to authorize the access, first seen at floorAt.
 	floor   uint64
 	floorAt clock.Instant
+	// isDoubted says that the last verdict was a denial from below floor. floorAt then
+	// stays, so that an ingress cannot postpone the final denial by claiming ever greater indexes.
+	isDoubted bool
 	// checkedIndex is the index of the last verdict, or 0.
 	checkedIndex uint64
 	usedAt       clock.Instant
@@ -63,10 +66,10 @@ type access struct {
 }
 
 func (a *access) raiseFloor(now clock.Instant, index uint64) {
-	if index > a.floor {
-		a.floor = index
+	if index > a.floor && !a.isDoubted {
 		a.floorAt = now
 	}
+	a.floor = max(a.floor, index)
 }
 
 // findAccess returns the entry for key, or nil. It may date from an earlier bind of the same listener.
@@ -170,11 +173,17 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 		e.checks.Add(entry, now)
 	case isDenied && isFinalDenial(now, entry, reply):
 		e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden)
+	case isDenied && entry.denial != nil && e.pool.HasCurrent():
+		// If the claimed grant is real, a current controller soon allows it. The frames wait for that.
+		entry.isDoubted = true
+		e.checks.Add(entry, now.Add(protocol.ReportInterval))
 	case isDenied || entry.denial != nil && reply.Index < entry.checkedIndex:
+		entry.isDoubted = isDenied
 		e.settleWithoutVerdict(now, entry)
 		e.checks.Defer(entry)
 	default:
 		entry.checkedIndex = reply.Index
+		entry.isDoubted = false
 		entry.denial = nil
 		e.releaseHeldFrames(entry, true)
 		if entry == own && entry.terminator.isStatementOutdated && !e.pool.IsOutdatedAnswer(reply.Index) {
@@ -209,6 +218,7 @@ func (e *Egress) settleWithoutVerdict(now clock.Instant, entry *access) {
 
 func (e *Egress) applyDenial(now clock.Instant, entry *access, coveredIndex, checkedIndex uint64, isRouterForbidden bool) {
 	entry.checkedIndex = checkedIndex
+	entry.isDoubted = false
 	reason := newRevokedError(coveredIndex)
 	switch {
 	case entry.identity == 0 && isRouterForbidden:

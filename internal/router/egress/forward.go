@@ -115,7 +115,7 @@ func (e *Egress) admitMessage(now clock.Instant, bound *terminator, header *prot
 		entry.incarnation = header.Incarnation
 		entry.usedAt = now
 		entry.raiseFloor(now, audited.Index)
-		if entry.denial != nil && audited.Index <= entry.checkedIndex {
+		if entry.denial != nil && audited.Index <= max(entry.checkedIndex, entry.denial.Index) {
 			e.denyAccess(now, entry, entry.denial)
 		}
 	}

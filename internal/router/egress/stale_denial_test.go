@@ -55,8 +55,31 @@ func (*judgedEgress) HandleRemoval(clock.Instant)                               
 func (*judgedEgress) NewHeartbeat() *wirev1.Heartbeat                            { return &wirev1.Heartbeat{} }
 
 func (e *judgedEgress) runFor(duration time.Duration) {
-	for end := e.now.Add(duration); e.Timers.Deadline() <= end; e.Timers.Advance(e.now) {
+	end := e.now.Add(duration)
+	for ; e.Timers.Deadline() <= end; e.Timers.Advance(e.now) {
 		e.now = max(e.now, e.Timers.Deadline())
+	}
+	e.now = end
+}
+
+// A compromised ingress labels each segment of a revoked access with a greater index than the last.
+func TestRisingIndexDoesNotPostponeDenial(t *testing.T) {
+	e := startEgress(t, &judgingController{status: &wirev1.Status{Ready: true, Index: 2}, delay: time.Millisecond, denies: true})
+	host := &countingHost{}
+	bound := &terminator{presence: &wirev1.Presence{Binding: 7}, host: NewHost(host)}
+	e.terminators.Set(7, bound)
+	header := &protocol.Header{Kind: protocol.KindSegment, Binding: 7, Identity: 5, Index: 100}
+	sendFor := func(duration time.Duration) {
+		for end := e.now.Add(duration); e.now < end; e.runFor(protocol.HeartbeatInterval / 2) {
+			header.Index++
+			e.HandleFrame(e.now, 0, header, nil)
+		}
+	}
+	sendFor(5 * time.Second)
+	earlyCount := host.frameCount
+	sendFor(20 * time.Second)
+	if count := host.frameCount - earlyCount; count > 0 || earlyCount == 0 {
+		t.Errorf("the host got %d frames in the first 5 s and %d later, expected some and none", earlyCount, count)
 	}
 }
 
