@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -46,6 +47,13 @@ func countInMemory(pid int, marker []byte) (count int, err error) {
 func TestRoutersHoldNoPayload(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, t.TempDir(), 10*time.Minute)
+	// With different routers at its ends, the path also crosses a transit router.
+	for name, router := range map[string]string{"proxy": ingressRouter, "udp-proxy": ingressRouter, "host-3": egressRouter} {
+		process := c.hosts[findNodeIndex(c.hosts, name)]
+		process.terminate(syscall.SIGKILL)
+		process.Command = append(process.Command, "--router", router)
+		c.requireNoError(process.start(c.resolvePath("logs")))
+	}
 	c.requireNoError(waitUntil(convergenceTimeout, c.checkHealth))
 	marker, control := []byte(rand.Text()), []byte(rand.Text())
 	sendEchoed := func(connection net.Conn, header, content []byte) {
