@@ -123,3 +123,62 @@ The second model reviewed those two changes, and one more:
 For 75fe9b3, five planted defects were each caught with and without the delay. The two rarest failed 23 and 88 of 25,000 seeds without it, and 20 and 75 with it,
 which is equal within noise. But the new draws change every seed's run: those two now first fail at seeds 1,054 and 409 instead of 172 and 187, so the default 300 seeds miss them.
 They are a backup path that is never watched, and an egress that never asks on a circuit's own path.
+
+## Third check: the ticket cache, encryption and roles
+
+A third model, which had written none of the product, checked the rewritten data plane. Random faults had missed every earlier bug,
+so it read the routers, the device, the endpoint and the access decisions first, and wrote a failing test for each suspicion before any fix.
+
+### Faults found
+
+| Fault | Found by | Fix |
+|---|---|---|
+| After one transit router died, a second failure with no controller left 300 of 300 host-first bytes undelivered. The ingress had a working route, but a host learned routes only from an audit or a controller. | The existing directed test | The ingress tells each listener with circuits when it replaces a route. The last byte now arrives after 67 ms. |
+| A stale ingress could open a revoked access at an informed egress, once for each listener and minute, for up to 20 minutes. The egress checks a new access 400 ms after it passes the open. | Reading. The simulation's checker excused a new access for 3 s. | The egress remembers the index of recent revocations, and holds an open that claims an older one. |
+| When a pending block committed, the router dropped it before it had checked its cache again. The blocked client opened 2 to 4 circuits in each of 10 runs. | Reading | The end of a block voids the cached session, and the host's entries in tickets. |
+| An egress kept a lifted block's denial, with the greatest index. With no controller it refused the identity for up to 21 minutes. | Reading | The end of a block gives the denial a real index, and checks it. |
+| Routers give staff 10 s to log in after an outage, but a background login backed off to 32 s. Idle staff streams were reset by the recovery. | Reading the two constants side by side | A staff login backs off to 5 s. |
+| A circuit escaped `close_on_session_expiry` if its dial was answered just after the expiry, or before the router's first beacon. | Reading | The timer runs whenever the client has a circuit, and waits for cluster time. |
+| A compromised ingress that claimed an ever greater index postponed the egress's denial for good: 40 of 40 later frames passed. | Reading | A claim that was doubted once gets no more time, and a standing denial holds while a controller is current. |
+
+Holding every first open until a controller answers would also close the second fault, but puts a controller back on the path of a connect.
+The history costs two maps of at most 2,048 entries. When one is dropped its greatest index applies to every access, which can cost one check but never a wrong answer.
+
+Wrong guesses: the first test of the third fault passed, because a router offers a block again only when a controller's index has changed, so it needs other writes.
+The first test of the fourth passed too, until the block was made without quorum. A selector with both names and attributes would have escaped the list of revocations,
+but validation refuses one. A controller that resumes from a short pause counts as current for a moment, which stays inside the 10 s bound.
+
+### New checks
+
+Each run now has UDP flows through the SDK and through `proxy` and `host`, a helpdesk, a viewer, staff, and one edge router with no ticket cache.
+Three new episodes destroy every holder of a pending block, let a removed admin block at a stale controller, and revoke staff.
+The revocation check is stricter. It used to excuse any dial while an uninformed controller ran. It now excuses none after a pending block, and none later than 10 s.
+It also counts early data that reaches a host. The bound at the egress fell from 5 minutes to 10 s, and that test no longer needs a flag: it measured 21 and 43 ms.
+
+The new SDK cannot talk to v0.2.0's routers, so the defects were planted in a copy of the new code.
+
+| Planted defect | Check that failed |
+|---|---|
+| Routers ignore pending blocks | pending blocks, revocation |
+| A viewer may take a backup | roles |
+| A staff login needs no ID token | staff |
+| Staff circuits outlive their session | revocation: reset after 34 s, with a bound of 12 s |
+| A pending block commits without its actor | removed admins |
+| An endpoint drops every fourth datagram | datagrams |
+| The cipher copies its input | `TestRoutersHoldNoPayload`, which reads `/proc/PID/mem` of every router. Its control is a second marker, which the router that hosts that service must hold. |
+
+### Tests that their authors changed
+
+| Change | Verdict |
+|---|---|
+| `TestUnitsRestartAfterEveryExit` accepts a timer | Weaker: any unit could use a timer. Now only a oneshot unit can. |
+| `TestStalledRequestsStarveNoOtherCaller` repeats shed requests | As strict. The assertions are the same and the load is greater. |
+| `TestReplacingAStolenController` waits for the removal | As strict. `cluster remove` waits in the same way. |
+| The consensus simulation counts an old disk as rejoined only once it reaches every peer | The old rule was wrong. With it, seed 2358 is the only failure in seeds 2000 to 3499: it demands logins from an old disk that a returning peer has rightly exposed. The exemption covers only disks that no router can expose. |
+| The SDK's ported tests | As strict. `TestClientLeavesForbiddenRouter` waits for the cache, and `test/promises` bounds that at 2 s. Four removed tests have successors in `internal/device`, which fail when the unknown outcome or the stale denial is removed. |
+| The router's ported tests | As strict, but the rewrite dropped the tests of the previous hop, of forwarding by edge routers, of a silent link, of forged passes and of a revocation's owner and epoch. They are back. |
+| Linearizability without a search | Stricter: no timeout drops operations, and a test compares it with Porcupine. |
+| P4 follows the ticket's issuer | Right, since the owner no longer authorizes an open. It does not see who confirmed the session. The rule that revoked access opens nothing after its limit covers that. |
+| The 0.5% limit on ineligible connects is derived from the faults | Weaker: eight older scenarios lost it. They now set `keeps_endpoints`, and a test lists the four that may lift it. |
+| A large reply fails only on a stall | As strict for every reply that was possible before. A larger one has no overall deadline. |
+| `overloaded: true` | Only the new `overload` scenario uses it, and only stalls wholly inside the window are excused. The manual said more, and was corrected. |
