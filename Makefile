@@ -19,7 +19,8 @@ cross:
 	done
 
 demo: build
-	bin/holdfast-sim run scenarios/demo.yaml --output out/demo
+	rm -rf out/demo
+	bin/holdfast-sim run scenarios/demo.yaml --brief --output out/demo
 
 # Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
 # The promise check runs alone: it fails if it gets no CPU for half of its run.

@@ -21,14 +21,14 @@ func newReportCommand() *cobra.Command {
 			"The exit code is 0 only if the run is not void, no check fails, and every required check ran.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
-			return writeReport(directories, cmp.Or(outputDirectory, directories[0]), command.OutOrStdout())
+			return writeReport(directories, cmp.Or(outputDirectory, directories[0]), false, command.OutOrStdout())
 		},
 	}
 	command.Flags().StringVar(&outputDirectory, "output", "", "write the report to `DIR` (default: the first directory)")
 	return command
 }
 
-func writeReport(directories []string, outputDirectory string, output io.Writer) error {
+func writeReport(directories []string, outputDirectory string, isBrief bool, output io.Writer) error {
 	recorded, err := history.Load(directories...)
 	if err != nil {
 		return err
@@ -38,7 +38,11 @@ func writeReport(directories []string, outputDirectory string, output io.Writer)
 		return err
 	}
 	fmt.Fprintln(output)
-	if err := result.WriteSummary(output); err != nil {
+	writeText := result.WriteSummary
+	if isBrief {
+		writeText = result.WriteBrief
+	}
+	if err := writeText(output); err != nil {
 		return err
 	}
 	path := filepath.Join(outputDirectory, "report.html")

@@ -21,6 +21,7 @@ const (
 
 func newRunCommand() *cobra.Command {
 	var setUpTimeout time.Duration
+	var isBrief bool
 	spec := process.Spec{Layout: plan.LayoutOptions{ShardCount: 1}, BasePort: localBasePort, Skew: localSkew, StartWhenReady: true}
 	command := &cobra.Command{
 		Use:   "run SCENARIO.yaml --output DIR",
@@ -38,13 +39,14 @@ func newRunCommand() *cobra.Command {
 			if err := runShard(command.Context(), deployment.Spec, 0, command.OutOrStdout()); err != nil {
 				return err
 			}
-			return writeReport([]string{spec.OutputDirectory}, spec.OutputDirectory, command.OutOrStdout())
+			return writeReport([]string{spec.OutputDirectory}, spec.OutputDirectory, isBrief, command.OutOrStdout())
 		},
 	}
 	addPlanFlags(command, &spec)
 	addRunFlags(command, &spec)
 	addLeakFlag(command, &spec, check.LeakLimit)
 	command.Flags().DurationVar(&setUpTimeout, "setup-timeout", 10*time.Minute, "give up if set-up takes longer than this")
+	command.Flags().BoolVar(&isBrief, "brief", false, "print the outcome in sentences, without tables and targets")
 	return command
 }
 

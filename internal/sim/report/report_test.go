@@ -111,6 +111,10 @@ func TestVerdicts(t *testing.T) {
 		if err := result.WriteSummary(&summary); err != nil {
 			t.Fatal(err)
 		}
+		var brief strings.Builder
+		if err := result.WriteBrief(&brief); err != nil || !strings.Contains(brief.String(), testCase.expected) {
+			t.Errorf("error = %v, expected %q in:\n%s", err, testCase.expected, &brief)
+		}
 		if !strings.Contains(summary.String(), testCase.expected) || result.Passed() != (testCase.expected == "PASS\n") {
 			t.Errorf("Passed = %t, expected %q in:\n%s", result.Passed(), testCase.expected, &summary)
 		}

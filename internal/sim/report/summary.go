@@ -67,25 +67,30 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(&text, "\nGenerator lag p99: %.1f ms\n", r.GeneratorLagP99Ms)
+	r.appendVerdict(&text)
+	_, err := text.WriteTo(output)
+	return err
+}
+
+// appendVerdict appends the violations, the verdict and its reasons.
+func (r *Report) appendVerdict(text *bytes.Buffer) {
 	for _, result := range r.Checks {
 		for _, rule := range result.Rules {
 			if rule.Status == check.Fail {
-				fmt.Fprintf(&text, "\n%s, %q: %d violations\n", result.Name, rule.Name, rule.ViolationCount)
+				fmt.Fprintf(text, "\n%s, %q: %d violations\n", result.Name, rule.Name, rule.ViolationCount)
 			}
 			for _, example := range rule.Examples {
-				fmt.Fprintf(&text, "  %s\n", example)
+				fmt.Fprintf(text, "  %s\n", example)
 			}
 		}
 	}
-	fmt.Fprintf(&text, "\n%s\n", r.Verdict())
+	fmt.Fprintf(text, "\n%s\n", r.Verdict())
 	for _, reason := range r.Failures {
-		fmt.Fprintf(&text, "  %s\n", reason)
+		fmt.Fprintf(text, "  %s\n", reason)
 	}
 	for _, reason := range r.VoidReasons {
-		fmt.Fprintf(&text, "  void: %s\n", reason)
+		fmt.Fprintf(text, "  void: %s\n", reason)
 	}
-	_, err := text.WriteTo(output)
-	return err
 }
 
 // LatencyRow is one line of the table of windows.
