@@ -20,7 +20,7 @@ import (
 const (
 	// MaxBindCount bounds the terminators of one key at one router.
 	MaxBindCount = 1 << 13
-	// MaxTerminatorCount bounds the terminators of one router, as controllers do.
+	// MaxTerminatorCount bounds the terminators of one router.
 	MaxTerminatorCount   = 1 << 16
 	maxPresenceBatchSize = 4096
 )

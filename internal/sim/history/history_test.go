@@ -107,6 +107,17 @@ func TestConnectsStaySmall(t *testing.T) {
 	}
 }
 
+// The files are a run of v0.3.0, with 10 probes, 4 pushed streams and 3 faults.
+func TestLoadOpensTheSecondVersion(t *testing.T) {
+	loaded, err := Load("testdata/v2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(loaded.Streams) != 14 || len(loaded.Faults) != 3 || len(loaded.Transfers) == 0 || len(loaded.FinalStates) != 3 {
+		t.Errorf("got %d streams, %d faults, %d transfers and %d final states", len(loaded.Streams), len(loaded.Faults), len(loaded.Transfers), len(loaded.FinalStates))
+	}
+}
+
 // The files are a run of v0.2.0, with 10 probes and 3 faults.
 func TestLoadOpensTheFirstVersion(t *testing.T) {
 	loaded, err := Load("testdata/v1")
