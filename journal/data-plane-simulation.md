@@ -57,6 +57,7 @@ Review also found that one ingress could fill an egress's table of accesses. Eac
 | 65 | A compromised ingress told a client that a circuit had closed, and kept it. | The router restarts when its compromise ends |
 | 11960, 202201 | The check met an owner's return, or a heartbeat that had overtaken a report. | It waits for the heartbeat, and compares only equal epochs |
 | 1038465 | At 50% loss on one hop a host sent 1.4 MB for 306 KB, since a sender goes back to the gap. That answers loss, not lateness. | Each dropped frame pays for one retransmission |
+| 3057836 | A client's frames were cut one way while its router's kept arriving, so it stayed for over 2 s. On TCP the reverse direction stops too, for lack of acknowledgments. An ingress that is heard and passes nothing on does hold a client this way. | Runs that bound stalls cut the reverse direction 300 ms later. The others keep the one-way cut. |
 
 One exception is real. A client believes an ingress that says that it never sent an open, so a compromised ingress can make early data arrive twice. The ingress holds
 the ciphertext and cannot prove that it sent nothing. Without that belief, the first dial after each restart of a host would end with `OUTCOME_UNKNOWN`.
@@ -112,3 +113,6 @@ With 40 ms between regions, a silent transit or egress router delayed a write by
 
 ## Large runs
 
+Two runs of 100,008 seeds each took 10 minutes on 12 cores of a busy machine. Each failed one seed, 1038465 and 3057836 in the table of wrong checkers.
+The second, after the last fix, took 2.15 billion steps. It made 2.09 million successful dials, 1.43 million path switches, 90,000 crashes, 89,000 revocations, 51,000 takeovers,
+1.17 million tampered frames and 17,000 forged opens, and rejected 278 commands from replaced owners.

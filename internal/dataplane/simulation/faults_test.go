@@ -111,6 +111,25 @@ func (w *world) cutConnection() (undo func()) {
 	return w.cut([]*process{from}, []*process{to}, w.random.IntN(2) == 0)
 }
 
+// cutTCPConnection is cutConnection as a kernel has it: a sender that gets no
+// acknowledgment sends nothing new after its retransmission timeout.
+func (w *world) cutTCPConnection() (undo func()) {
+	const retransmissionTimeout = 300 * time.Millisecond
+	from, to := w.drawConnection()
+	isOneWay := w.random.IntN(2) == 0
+	undoForward, undoReverse, isUndone := w.cut([]*process{from}, []*process{to}, isOneWay), func() {}, false
+	w.schedule(retransmissionTimeout, func() {
+		if isOneWay && !isUndone {
+			undoReverse = w.cut([]*process{to}, []*process{from}, true)
+		}
+	})
+	return func() {
+		isUndone = true
+		undoForward()
+		undoReverse()
+	}
+}
+
 func (w *world) cutProcess() (undo func()) {
 	target := w.drawProcess(func(p *process) bool { return !isController(p) })
 	return w.cut([]*process{target}, w.listProcesses(func(p *process) bool { return p != target }), w.random.IntN(4) == 0)

@@ -72,7 +72,7 @@ func failOneRouterAtATime(w *world, period time.Duration) {
 	w.scheduleFaults(period, w.random.IntN(2), w.replaceListener)
 	for start := time.Duration(0); start+slot <= period; start += slot {
 		w.schedule(start, func() {
-			w.scheduleFaults(slot*2/3, 1, w.stopRouter, w.stopRouter, w.cutConnection, w.resetConnection, w.drainRouter)
+			w.scheduleFaults(slot*2/3, 1, w.stopRouter, w.stopRouter, w.cutTCPConnection, w.resetConnection, w.drainRouter)
 		})
 	}
 }
