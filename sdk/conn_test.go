@@ -185,3 +185,19 @@ func TestUnansweredEarlyDataStaysWithItsHost(t *testing.T) {
 		t.Errorf("the standby accepted %d connections, expected only the one without early data", count)
 	}
 }
+
+func TestMemoryLimitBoundsUnreadData(t *testing.T) {
+	t.Parallel()
+	const limit = 32 << 10
+	c := startCluster(t, clusterOptions{plainTCP: true})
+	listener, err := c.newClient("host", sdk.WithMemoryLimit(limit)).Listen(c.newContext(), "echo")
+	requireNoError(t, err)
+	dialed, accepted := c.connectPair(c.newClient("device", sdk.WithMemoryLimit(limit)), listener)
+	requireNoError(t, dialed.SetWriteDeadline(time.Now().Add(time.Second)))
+	sent := make([]byte, 1<<20)
+	count, err := dialed.Write(sent)
+	if count == 0 || count > 2*limit || err == nil {
+		t.Fatalf("count=%d error=%v, expected a timeout within the limits of both ends", count, err)
+	}
+	c.expectData(accepted, string(sent[:count]))
+}

@@ -73,10 +73,13 @@ func TestDiscardKeepsOldContent(t *testing.T) {
 }
 
 func TestRootKeepsOwner(t *testing.T) {
+	if os.Geteuid() != rootUserID {
+		t.Skip("changing a file's owner requires root")
+	}
 	t.Chdir(t.TempDir())
 	requireNoError(t, Write("identity", nil, Private))
 	if err := os.Chown("identity", serviceUserID, serviceUserID); err != nil {
-		t.Skip("changing a file's owner requires root:", err)
+		t.Skip("this root cannot change a file's owner:", err)
 	}
 	requireNoError(t, Write("identity", []byte("renewed"), Private))
 	requireNoError(t, WriteCompanion("state", "identity", []byte("index")))
