@@ -39,3 +39,25 @@ terminator records (0.14 ms for 10,000).
 A forced recovery or a restore can lose writes whose IDs are already in certificates. Each cluster epoch, which the store reads from
 the index, skips 2^24 identity IDs and 2^20 of each other kind. This assumes that the lost history created fewer objects than that,
 and allows about 255 epochs.
+
+## Cost at v0.2.0
+
+`go test -run '^$' -bench . -cpu 4 ./internal/controller/store ./internal/manifest`, on a shared 32-core AMD EPYC VM
+(load average 10 to 19), one run for the store. The state has 5,000 services, 1,000 policies and 37,000 attribute sets. Identities
+have random names and are read in random order. The writes exclude replication and disk.
+
+| Operation | 300,000 identities | 3 million |
+|---|---|---|
+| Heap for each identity, everything else included | 121 B | 85 B |
+| Full garbage collection | 9 ms | 39 ms |
+| Dial decision | 1.2 µs | 1.3 µs |
+| Cached service view | 3.0 µs | 3.4 µs |
+| Create one identity | 15 µs | 18 µs |
+| Delete one identity | 0.14 ms | 0.14 ms |
+| Narrow one policy | 0.29 ms | 0.34 ms |
+| Create 50,000 identities | 0.42 s | 0.51 s |
+| Write a snapshot | 0.48 s | 7.6 s |
+| Read a snapshot | 1.6 s | 17 s |
+
+Parsing takes 0.7 to 0.8 s for 50,000 YAML or JSON documents, and 0.6 s for 300,000 CSV rows.
+`holdfast import` of 300,000 rows took 6.4 to 6.7 s in three runs, with the command and `holdfast dev` together on 2 pinned cores of that VM.
