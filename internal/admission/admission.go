@@ -20,12 +20,14 @@ const (
 	creditPerProcessor = 4
 	// graceRounds covers an exchange in which every hop is as late as this process.
 	graceRounds = 16
+	// recentRounds applies to the last or the present round alone, because the mean takes many rounds to rise.
+	recentRounds = 4
 	// maxGrace lets even a saturated process find a dead peer.
-	maxGrace = 4 * time.Second
+	maxGrace = 20 * time.Second
 	// MeasureGrace starts a round if the last one is older than sampleInterval. A mean older than maxSampleAge is discarded.
 	sampleInterval = 20 * time.Millisecond
 	maxSampleAge   = time.Second
-	// A round counts as at most four times the mean plus outlierMargin, so that one pause changes little.
+	// A round counts as at most four times the mean plus outlierMargin in the mean, so that one pause is soon forgotten.
 	outlierMargin = 4 * time.Millisecond
 )
 
@@ -40,11 +42,12 @@ type gate struct {
 	admittedCount int
 	// waiters holds a chan struct{} for each waiting caller, oldest first.
 	waiters list.List
-	// isRunning says that a round is in progress.
+	// isRunning says that a round is in progress, since startedAt.
 	isRunning bool
-	// meanRound is the moving average of the rounds' durations. The last one ended at measuredAt.
-	meanRound  time.Duration
-	measuredAt time.Time
+	startedAt time.Time
+	// meanRound is the moving average of the rounds' durations. The last one took lastRound, and ended at measuredAt.
+	meanRound, lastRound time.Duration
+	measuredAt           time.Time
 }
 
 // processGate is global, because the poller and the run queue are.
@@ -91,7 +94,11 @@ func (g *gate) measureGrace() time.Duration {
 	if time.Since(g.measuredAt) >= sampleInterval {
 		g.startRounds()
 	}
-	return min(graceRounds*g.meanRound, maxGrace)
+	recentRound := g.lastRound
+	if g.isRunning {
+		recentRound = max(recentRound, time.Since(g.startedAt))
+	}
+	return min(max(graceRounds*g.meanRound, recentRounds*recentRound), maxGrace)
 }
 
 // startRounds requires mutex.
@@ -100,21 +107,23 @@ func (g *gate) startRounds() {
 		return
 	}
 	g.isRunning = true
-	startedAt := time.Now()
-	if startedAt.Sub(g.measuredAt) > maxSampleAge {
+	g.startedAt = time.Now()
+	if g.startedAt.Sub(g.measuredAt) > maxSampleAge+g.lastRound {
 		g.meanRound = 0
+		g.lastRound = 0
 	}
-	go g.runRounds(startedAt)
+	go g.runRounds()
 }
 
 // runRounds returns after a round that leaves credit.
-func (g *gate) runRounds(startedAt time.Time) {
+func (g *gate) runRounds() {
 	for isRunning := true; isRunning; {
 		g.awaitRound()
 		g.mutex.Lock()
 		g.measuredAt = time.Now()
-		g.meanRound += (min(g.measuredAt.Sub(startedAt), 4*g.meanRound+outlierMargin) - g.meanRound) / 4
-		startedAt = g.measuredAt
+		g.lastRound = g.measuredAt.Sub(g.startedAt)
+		g.meanRound += (min(g.lastRound, 4*g.meanRound+outlierMargin) - g.meanRound) / 4
+		g.startedAt = g.measuredAt
 		for g.admittedCount = 0; g.admittedCount < g.roundCredit && g.waiters.Len() > 0; g.admittedCount++ {
 			close(g.waiters.Remove(g.waiters.Front()).(chan struct{}))
 		}

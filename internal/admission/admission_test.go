@@ -103,7 +103,7 @@ func TestBurstIsAdmittedCompletely(t *testing.T) {
 	callers.Wait()
 }
 
-func TestGraceFollowsSustainedLatenessOnly(t *testing.T) {
+func TestGraceFollowsLateness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTestGate(1)
 		// runRound returns the grace after one more round of duration.
@@ -115,8 +115,11 @@ func TestGraceFollowsSustainedLatenessOnly(t *testing.T) {
 			synctest.Wait()
 			return g.measureGrace()
 		}
-		if grace := runRound(time.Second); grace > 20*time.Millisecond {
-			t.Errorf("grace=%s after one pause, expected at most 20ms", grace)
+		if grace := runRound(time.Second); grace != recentRounds*time.Second {
+			t.Errorf("grace=%s just after a pause, expected %s", grace, recentRounds*time.Second)
+		}
+		if grace := runRound(0); grace > 20*time.Millisecond {
+			t.Errorf("grace=%s one round after a pause, expected at most 20ms", grace)
 		}
 		const round = 50 * time.Millisecond
 		for range 20 {
@@ -125,7 +128,7 @@ func TestGraceFollowsSustainedLatenessOnly(t *testing.T) {
 		if grace := runRound(round); grace < graceRounds*round*9/10 || grace > graceRounds*round {
 			t.Errorf("grace=%s, expected about %s", grace, graceRounds*round)
 		}
-		time.Sleep(maxSampleAge)
+		time.Sleep(maxSampleAge + round)
 		if grace := runRound(0); grace != 0 {
 			t.Errorf("grace=%s after the load has ended, expected 0", grace)
 		}

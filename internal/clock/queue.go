@@ -37,7 +37,7 @@ func (q *Queue) ExtendWait(now, startedAt Instant) Instant {
 		return now
 	}
 	grace := q.MeasureGrace()
-	return max(now, min(startedAt.Add(grace), now.Add(grace/2)))
+	return max(now, min(startedAt.Add(grace), now.Add(grace/4)))
 }
 
 // Schedule sets the deadline of timer. Never cancels it.

@@ -112,13 +112,13 @@ func (d *Detector) Deadline() clock.Instant {
 	case d.state == Alive:
 		return max(d.probedAt.Add(d.Timeout(d.probedAt)), d.excusedUntil)
 	default:
-		return d.probedAt.Add(max(d.config.CloseTimeout, 4*d.Timeout(d.probedAt)))
+		return max(d.probedAt.Add(max(d.config.CloseTimeout, 4*d.Timeout(d.probedAt))), d.excusedUntil)
 	}
 }
 
-// Excuse precedes Check. It postpones a suspicion for as long as the lateness of the process that runs timers can explain it.
+// Excuse precedes Check. It postpones a verdict for as long as the lateness of the process that runs timers can explain it.
 func (d *Detector) Excuse(now clock.Instant, timers *clock.Queue) {
-	if d.state != Alive || d.probedAt == clock.Never {
+	if d.probedAt == clock.Never {
 		return
 	}
 	if until := timers.ExtendWait(now, d.probedAt); until > now {

@@ -180,7 +180,8 @@ func (s *Server) sweepDevices(now clock.Instant) {
 	wasPaused := now.Sub(s.sweptAt) > 2*protocol.HeartbeatInterval
 	s.sweptAt = now
 	for _, device := range s.devices.CloneValues() {
-		if !wasPaused && now.Sub(device.conn.LastReceived()) > device.keepalive+protocol.KeepaliveGrace {
+		dueAt := device.conn.LastReceived().Add(device.keepalive)
+		if !wasPaused && now.Sub(dueAt) > protocol.KeepaliveGrace && s.Timers.ExtendWait(now, dueAt) == now {
 			s.Remove(now, device, false)
 		} else if device.client.SessionExpiryMs() != device.reportedExpiryMs {
 			s.unreported.Set(device.keyPrefix, device)
