@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -291,4 +292,31 @@ func TestRefusedTokenIsNoRefusalOfTheDial(t *testing.T) {
 		return device.Dial(n.now, DialRequest{Service: testService, Network: "tcp", FailsOnRefusal: true}, func(_ *Channel, err error) { done(err) })
 	})
 	n.requireNoError(err)
+}
+
+// The token has expired on its way, and the dial is cancelled while the device logs in again.
+func TestCancelledDialReportsNoDenialThatWasNotFinal(t *testing.T) {
+	causeCount := 0
+	for timeout := time.Millisecond; timeout < 100*time.Millisecond; timeout += 3 * time.Millisecond {
+		n := newTestNetwork(t, lan)
+		n.startHost()
+		device := n.newDevice(nil)
+		device.logIn()
+		n.intercept = func(*wirev1.DeviceMessage) *wirev1.EdgeMessage {
+			n.intercept = nil
+			return newErrorMessage(apierror.Unauthenticated)
+		}
+		_, err := device.await(timeout, func(done func(error)) Cancel {
+			return device.Dial(n.now, DialRequest{Service: testService, Network: "tcp"}, func(_ *Channel, err error) { done(err) })
+		})
+		if errors.Is(err, apierror.Unauthenticated) {
+			t.Fatalf("timeout=%s: error=%v, expected no denial", timeout, err)
+		}
+		if err != nil && strings.Contains(err.Error(), apierror.Unauthenticated.Error()) {
+			causeCount++
+		}
+	}
+	if causeCount == 0 {
+		t.Error("no error's text names the refused token")
+	}
 }

@@ -145,6 +145,10 @@ func (m *Machine) joinLastError(cause, ownError error) error {
 	if last == nil {
 		return cause
 	}
+	if isDenial(last) {
+		// A final denial would have ended the operation.
+		last = apierror.New(apierror.Unavailable, "the request was being repeated after %v", last)
+	}
 	return fmt.Errorf("%w; last error: %w", cause, last)
 }
 
