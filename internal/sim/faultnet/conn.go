@@ -71,7 +71,7 @@ func newConn(network *Network, socket *net.TCPConn, peer int64) *conn {
 	result := &conn{network: network, socket: socket, created: network.fabric.now()}
 	// The only error is that of a nil socket.
 	result.raw, _ = socket.SyscallConn()
-	result.reader = reader{random: network.newRandom(), clockOffset: history.Forever}
+	result.reader = reader{random: network.newRandom(), clockOffset: history.Forever, due: result.created}
 	result.peer.Store(unknownPeer)
 	if peer != unknownPeer {
 		result.setPeer(NodeID(peer))

@@ -319,3 +319,17 @@ func TestTryWriteDeliversWhatItTakes(t *testing.T) {
 	p.require(err)
 	p.expectRead(p.server, os.ErrDeadlineExceeded)
 }
+
+// A run's Start is the latest possible one, so the offsets of a real run are negative.
+func TestResetBeforeTheFirstByteArrivesAtNegativeOffsets(t *testing.T) {
+	p := newPair(t, 0, 0)
+	options := p.clientFabric.options
+	options.Start = time.Now().Add(time.Hour)
+	fabric := New(options)
+	defer fabric.Close()
+	p.clientNetwork.Kill()
+	p.clientNetwork = fabric.NewNetwork(clientID)
+	p.connect()
+	p.serverNetwork.Kill()
+	p.expectRead(p.client, syscall.ECONNRESET)
+}
