@@ -19,6 +19,10 @@ const (
 	monitorInterval = 25 * time.Millisecond
 	// hedgeSilence is the silence after which a second controller is asked.
 	hedgeSilence = 200 * time.Millisecond
+	// answerDeadline is the time from the first attempt at which a request without quorum must end, to keep the promised second.
+	answerDeadline = 875 * time.Millisecond
+	// refusalDelay is the time from the first attempt by which a live controller without quorum has refused.
+	refusalDelay = 550 * time.Millisecond
 	// gatherWindow is how long gatherResponses waits for others after one has answered a probe.
 	gatherWindow = 500 * time.Millisecond
 	// maxPromptRoundTrip is the round trip above which a new client cannot get any answer within the promised second.
@@ -50,7 +54,7 @@ var (
 func selectReadPolicy(linearizable bool) retryPolicy {
 	policy := readPolicy
 	if linearizable {
-		policy.failoverLimit = 875 * time.Millisecond
+		policy.failoverLimit = answerDeadline
 	}
 	return policy
 }
@@ -198,7 +202,7 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 	for _, monitor := range f.running {
 		silence := monitor.measureSilence()
 		allSilent = allSilent && monitor.isSilent()
-		expired = expired || silence >= monitor.endpoint.scaleTimeout(f.policy.silenceLimit)
+		expired = expired || silence >= monitor.endpoint.scaleTimeout(f.computeSilenceLimit())
 	}
 	// A hedge extends a read, but a write is due within its limit regardless.
 	if expired && (allSilent || f.policy.hasEffect) {
@@ -208,6 +212,14 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 		f.running, f.pendingProbes = nil, 0
 	}
 	return allSilent
+}
+
+// computeSilenceLimit ends a write at answerDeadline if its controller fell silent before a refusal was due.
+func (f *failover[Response]) computeSilenceLimit() time.Duration {
+	if f.policy.hasEffect && f.hasElapsed(answerDeadline) {
+		return min(f.policy.silenceLimit, time.Since(f.firstAttemptAt)-refusalDelay)
+	}
+	return f.policy.silenceLimit
 }
 
 // hasElapsed reports whether limit has passed since the first attempt. The limits serve

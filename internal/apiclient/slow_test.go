@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -83,4 +84,25 @@ func (f *fakeController) ResolveRequest(_ context.Context, request *apiv1.Resolv
 		return &apiv1.ResolveRequestResponse{UnknownReason: "no age"}, nil
 	}
 	return &apiv1.ResolveRequestResponse{}, nil
+}
+
+// A controller that answers probes for 300 ms and then dies must not delay the answer past one second.
+func TestWriteEndsWithinASecondAfterALateSilence(t *testing.T) {
+	for _, testCase := range []struct {
+		elapsed, silence time.Duration
+		isAbandoned      bool
+	}{
+		{900 * time.Millisecond, 600 * time.Millisecond, true},
+		{900 * time.Millisecond, hedgeSilence, false},
+		{5 * time.Second, 600 * time.Millisecond, false},
+	} {
+		monitor := &silenceMonitor{endpoint: &endpoint{}, probedAt: 1, measuredAt: clock.ReadProcessClock(), silence: testCase.silence}
+		request := &failover[apiv1.ApplyResponse]{
+			policy: writePolicy, running: []*silenceMonitor{monitor}, firstAttemptAt: time.Now().Add(-testCase.elapsed),
+		}
+		request.checkRunningAttempts()
+		if isAbandoned := apierror.CodeOf(request.describeFailure()) == apierror.OutcomeUnknown; isAbandoned != testCase.isAbandoned {
+			t.Errorf("elapsed=%s silence=%s: abandoned = %t, expected %t", testCase.elapsed, testCase.silence, isAbandoned, testCase.isAbandoned)
+		}
+	}
 }
