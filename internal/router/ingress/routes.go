@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
@@ -195,14 +194,6 @@ func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 
 // failRoute keeps segments off a route, and asks for a replacement at most once a heartbeat.
 func (t *Ingress) failRoute(now clock.Instant, entry *routeEntry, index int) {
-	if failed := &entry.routes[index]; failed.isUsable(now) {
-		// Eager repair: every circuit on the route resumes at once, idle or not.
-		for _, moved := range t.circuits.CloneValues() {
-			if moved.path == failed.path && moved.listener.routes == entry {
-				t.closeTowardClient(now, moved, newError(apierror.CircuitLost, "the circuit's route failed"))
-			}
-		}
-	}
 	entry.routes[index].downUntil = now.Add(downTime)
 	entry.routes[index].suspectedAt = 0
 	if entry.requestedAt <= now {
