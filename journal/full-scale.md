@@ -1,0 +1,44 @@
+# The new data plane at full scale
+
+## Problem
+
+At scale 0.03 the new data plane met T1 on its first run. The reference scenario is 33 times larger, and it differs in kind: the most popular service gets 16% of all
+connects, and has one host. That is 2,400 connects a second, nearly all from callers that need a handshake, and 320,000 open streams in one process.
+
+All runs use 130 shards on about 115 virtual machines, with 30, 40 and 70 ms between the regions. Times are in ms.
+
+## Runs before the measured ones
+
+| Run | Change | Result |
+|---|---|---|
+| 1 | | Void. Set-up took over 105 s: each of the 2 million initial circuits now needs a handshake. |
+| 2 | More time for set-up | From 54 s the hottest host collapsed, and 228,000 connects failed. |
+| 3 | Stale repair frames dropped, one probe budget, 8 cores for that host | No warm connect failed, and 4 cold ones. p99.9 after the fire: 449 warm, 2,948 cold. Fetched too early, so void. |
+| 4 | Lazy acknowledgments, `GOGC=1000` everywhere but in controllers | The hottest host fell behind from 85 s to 125 s, and 14,561 connects failed. One machine was lost. |
+| 5 | Admission of new work, the default `GOGC` for that host | None failed. 419 warm, 652 cold. Six shards missed the start, so void. |
+
+**The collapse of run 2** was a feedback loop. The host's one lock was near saturation, so its answers were late. Each late answer caused a probe and a repeated open on
+both routes, and each of those took the lock again. A frame that only repairs is now dropped by any scheduler in which it has waited too long, and an endpoint has one
+budget for all its probes. A host's short reply needs no prompt acknowledgment, so it has no timeout to fire.
+
+**The cold tail of run 3** lasted from 60 s to 73 s. My first guess was the login storm. It was 600,000 ticket refreshes: the simulator killed a router's connections one by one,
+so the dying router had time to report its hosts offline. A real crash reports nothing, and the simulator was corrected. A real outage of both routers of many hosts would still cause those refreshes.
+
+**A takeover took 33 s in run 3,** for a few ingresses, and the same ones failed the four cold connects. Congestion had inflated their estimate of one controller's latency, and
+the failure detector's deadline follows that estimate. It now forgets past congestion.
+
+**Run 4 was my mistake.** With `GOGC=1000` the hottest host's heap grew without a collection, at 85 s probably into memory that its virtual machine had never touched. That cause is
+not confirmed. What the run does show is how little reserve that process has: once behind, it completed only 1,500 to 2,200 connects a second, and needed 40 s to recover.
+
+## What remains in the tail
+
+The slow connects of every run, listed by second, shard and service, fall into three groups.
+
+| Group | Sign | Cause |
+|---|---|---|
+| One service, all shards | Every 30 to 50 s | A garbage collection in the hottest host. Marking 600 MB takes 0.2 to 0.7 s, and the backlog can last 3 s. |
+| One shard, all services | The generator of that shard lags by 50 to 180 ms | A garbage collection in a process that simulates about 9,000 devices and 100 routers. Real devices do not share one. |
+| Paths through a dead router | 50 s, 55 s and 60 s | The repair itself. |
+
+The hottest host's process used 2.3 cores with its two routers, and held its lock about 45% of the time: 47 s of 200 for incoming frames, 12 s for timers, and the rest for the application's calls.
+Public-key work is a quarter of its CPU, and runs outside the lock. The next step is one lock for each group of ingresses, or a second host for such a service.
