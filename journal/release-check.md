@@ -67,3 +67,9 @@ The new figure counts the uses of `time.Microsecond` to `time.Hour` outside test
 | Shared timers and liveness | 0 | 21 |
 
 The router lost 29. Scheduling and congestion control, which v0.2.0 did not have, brought 39.
+
+## A promise test that passed by luck
+
+The test of a lost `use_router` policy sent a byte from the client and required both ends to fail within 2 s. It failed in 3 of 7 runs.
+The host's end is not reset then: it waits 26 s, because the client might resume through another router. The test passed only when the
+client's write failed first, so that the host was never read. It now requires the client's reset within 2 s and the host's within 30 s, both without traffic.

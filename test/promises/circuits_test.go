@@ -88,6 +88,20 @@ func (c *cluster) requireReset(pair connectionPair, timeout time.Duration) {
 	c.t.Logf("reset after %s: %v", c.readClock()-start, err)
 }
 
+// resumptionBound is how long a server may take to learn that its client has vanished.
+const resumptionBound = 30 * time.Second
+
+// requireIdleReset requires that conn is reset within timeout, although it sends nothing.
+func (c *cluster) requireIdleReset(conn net.Conn, timeout time.Duration) {
+	c.t.Helper()
+	ctx, cancel := c.newTimeoutContext(timeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, sdk.ErrReset) {
+		c.t.Fatalf("error=%v, expected a reset within timeout=%s", err, timeout)
+	}
+}
+
 func (c *cluster) requireTransfer(pair connectionPair) {
 	c.t.Helper()
 	ctx, cancel := c.newTimeoutContext(stallBound)
@@ -231,7 +245,14 @@ func TestConfigurationChangesCloseCircuitsAndDenyDials(t *testing.T) {
 		pairs := c.openPairs(dialer, change.service, "", 20)
 		_, err = c.runAsAdmin(change.input, change.arguments...)
 		c.requireNoError(err)
-		c.requireReset(pairs[len(pairs)-1], revocationBound)
+		pair := pairs[len(pairs)-1]
+		if change.service == "unroutable" {
+			// The host cannot know that the client has no other router, and keeps its end for a resumption.
+			c.requireIdleReset(pair.client, revocationBound)
+			c.requireIdleReset(pair.host, resumptionBound)
+		} else {
+			c.requireReset(pair, revocationBound)
+		}
 		c.waitForReplication()
 		ctx, cancel := c.newTimeoutContext(500 * time.Millisecond)
 		if _, err = dialer.Dial(ctx, change.service); err == nil {
