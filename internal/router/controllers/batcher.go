@@ -26,6 +26,8 @@ type BatchOptions[Item comparable] struct {
 	// HandleReply applies a reply, which may be an error, and returns the index at
 	// which it was decided. After 0 the items are asked for again, with backoff.
 	HandleReply func(now clock.Instant, items []Item, reply *wirev1.ControllerMessage) (index uint64)
+	// IsOvertaken, if set, reports whether news that arrived since requestedAt contradicts the answer for item.
+	IsOvertaken func(item Item, requestedAt clock.Instant) bool
 }
 
 // Batcher keeps one kind of cached answer current. An answer from a controller
@@ -97,12 +99,14 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 		b.pool.Call(now, Call{
 			Need: b.Need, MinIndex: b.pool.revocationIndex, Request: b.NewRequest(items),
 			PrefersLeader: b.PrefersLeader != nil && slices.ContainsFunc(items, b.PrefersLeader),
-			Finish:        func(now clock.Instant, reply *wirev1.ControllerMessage) { b.finishBatch(now, items, reply) },
+			Finish: func(finishedAt clock.Instant, reply *wirev1.ControllerMessage) {
+				b.finishBatch(finishedAt, now, items, reply)
+			},
 		})
 	}
 }
 
-func (b *Batcher[Item]) finishBatch(now clock.Instant, items []Item, reply *wirev1.ControllerMessage) {
+func (b *Batcher[Item]) finishBatch(now, requestedAt clock.Instant, items []Item, reply *wirev1.ControllerMessage) {
 	b.pendingCount--
 	index := b.HandleReply(now, items, reply)
 	if index == 0 {
@@ -113,7 +117,7 @@ func (b *Batcher[Item]) finishBatch(now clock.Instant, items []Item, reply *wire
 	for _, item := range items {
 		switch {
 		case !b.IsLive(item):
-		case index == 0:
+		case index == 0, b.IsOvertaken != nil && b.IsOvertaken(item, requestedAt):
 			b.Add(item, now)
 		case b.pool.IsOutdatedAnswer(index):
 			b.Defer(item)

@@ -67,6 +67,8 @@ type Ingress struct {
 	avoidedRouters ordered.Map[ids.Router, uint32]
 	// linksSettleAt is when every controller knows of the link that was last announced.
 	linksSettleAt clock.Instant
+	// uncachedChangeAt is when a controller last announced the listeners of a service that services lacked.
+	uncachedChangeAt clock.Instant
 
 	sessionChecks   *controllers.Batcher[*Client]
 	ticketRefreshes *controllers.Batcher[*service]

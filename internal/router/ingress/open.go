@@ -200,6 +200,7 @@ func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey,
 	}
 	client.dials[key] = started
 	minIndex := max(client.session.minIndex, client.session.index)
+	requestedAt := now
 	t.pool.Call(now, controllers.Call{
 		Need: controllers.NeedDial, MinIndex: minIndex, Device: client.device,
 		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{
@@ -217,6 +218,9 @@ func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey,
 			}
 			if reply := answer.GetDial(); reply.GetTicket() != nil {
 				t.storeTicket(now, reply.Index, reply.Ticket, reply.Routes)
+				if stored := t.services.Get(ids.Service(reply.Ticket.ServiceId)); stored.isOvertaken(requestedAt) {
+					t.ticketRefreshes.Add(stored, now)
+				}
 				t.storeConfirmation(now, client, reply.Index, reply.Confirmation)
 				client.session.allowService(ids.Service(reply.Ticket.ServiceId))
 			}

@@ -34,6 +34,9 @@ type service struct {
 	refreshMs, minNextExpiryMs int64
 	presenceDigest             uint64
 	closesOnSessionExpiry      bool
+	// announcedDigest is the last presence digest that a controller announced, at announcedAt.
+	announcedDigest uint64
+	announcedAt     clock.Instant
 	// listeners are those that the ticket lists.
 	listeners []*listener
 	// circuitCount includes the circuits to listeners that the ticket no longer lists.
@@ -42,12 +45,18 @@ type service struct {
 	usedAt clock.Instant
 }
 
+// isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
+// announcement. A status can pass a reply, and no controller repeats an announcement.
+func (s *service) isOvertaken(requestedAt clock.Instant) bool {
+	return s.announcedAt > requestedAt && s.announcedDigest != s.presenceDigest
+}
+
 // retainServices marks the services of set as used, and prefetches those without a ticket.
 func (t *Ingress) retainServices(now clock.Instant, set *serviceSet) {
 	for _, id := range set.serviceIDs {
 		cached := t.services.Get(ids.Service(id))
 		if cached == nil && !t.isCacheOff && t.services.Len() < maxPrefetchCount {
-			cached = &service{id: ids.Service(id)}
+			cached = &service{id: ids.Service(id), announcedAt: t.uncachedChangeAt}
 			t.services.Set(cached.id, cached)
 			t.ticketRefreshes.Add(cached, now)
 		}
@@ -69,6 +78,7 @@ func (t *Ingress) newTicketBatcher() *controllers.Batcher[*service] {
 			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Tickets{Tickets: request}}
 		},
 		HandleReply: t.handleTicketReply,
+		IsOvertaken: (*service).isOvertaken,
 	})
 }
 
@@ -99,7 +109,7 @@ func (t *Ingress) handleTicketReply(now clock.Instant, services []*service, mess
 func (t *Ingress) storeTicket(now clock.Instant, index uint64, ticket *wirev1.Ticket, routes []*wirev1.RouteEntry) {
 	cached := t.services.Get(ids.Service(ticket.ServiceId))
 	if cached == nil {
-		cached = &service{id: ids.Service(ticket.ServiceId), usedAt: now}
+		cached = &service{id: ids.Service(ticket.ServiceId), usedAt: now, announcedAt: t.uncachedChangeAt}
 		t.services.Set(cached.id, cached)
 	}
 	nowMs := t.pool.ClusterTimeMs()
@@ -138,7 +148,14 @@ func (t *Ingress) voidTicket(now clock.Instant, cached *service) {
 
 func (t *Ingress) recheckTickets(now clock.Instant, changes *wirev1.Changes) {
 	for _, change := range changes.Presence {
-		if cached := t.services.Get(ids.Service(change.ServiceId)); cached != nil && cached.presenceDigest != change.PresenceDigest {
+		cached := t.services.Get(ids.Service(change.ServiceId))
+		if cached == nil {
+			t.uncachedChangeAt = now
+			continue
+		}
+		cached.announcedDigest = change.PresenceDigest
+		cached.announcedAt = now
+		if cached.presenceDigest != change.PresenceDigest {
 			t.ticketRefreshes.Add(cached, now)
 		}
 	}

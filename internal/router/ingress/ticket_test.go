@@ -1,0 +1,104 @@
+package ingress
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// ticketSource is a controller whose replies about service 1 a test orders.
+type ticketSource struct {
+	*fixture
+	t       *testing.T
+	session *controllers.Session
+	// requests holds the unanswered dials and ticket requests, oldest first.
+	requests []*wirev1.RouterMessage
+}
+
+func newTicketSource(t *testing.T) *ticketSource {
+	s := &ticketSource{fixture: newFixture(t), t: t}
+	var err error
+	if s.session, err = s.ingress.pool.Add(s.now, 1, nil, s); err != nil {
+		t.Fatal(err)
+	}
+	status := &wirev1.Status{Ready: true, Index: 1, Beacon: &wirev1.Beacon{TimeMs: 1_800_000_000_000}}
+	s.deliver(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}})
+	return s
+}
+
+func (s *ticketSource) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
+	if request := message.(*wirev1.RouterMessage); request.GetDial() != nil || request.GetTickets() != nil {
+		s.requests = append(s.requests, request)
+	}
+}
+
+func (s *ticketSource) deliver(message *wirev1.ControllerMessage) {
+	if err := s.ingress.pool.Receive(s.now, s.session, message); err != nil {
+		s.t.Fatal(err)
+	}
+	s.runFor(time.Millisecond)
+}
+
+func (s *ticketSource) announceDigest(digest uint64) {
+	s.ingress.HandleChanges(s.now, &wirev1.Changes{Presence: []*wirev1.ServiceChange{{ServiceId: 1, PresenceDigest: digest}}})
+	s.runFor(time.Millisecond)
+}
+
+func (s *ticketSource) resolveService() {
+	s.ingress.Resolve(s.now, s.client, &wirev1.Resolve{Service: "alpha", SkipCache: true}, func(*wirev1.Offer, *apiv1.Error) {})
+	s.runFor(time.Millisecond)
+}
+
+// answerRequest answers requests[index] with a ticket that has digest.
+func (s *ticketSource) answerRequest(index int, digest uint64) {
+	request := s.requests[index]
+	s.requests = append(s.requests[:index], s.requests[index+1:]...)
+	ticket := &wirev1.Ticket{ServiceId: 1, ServiceName: "alpha", ExpiryMs: 1_800_001_000_000, PresenceDigest: digest}
+	reply := &wirev1.ControllerMessage{RequestId: request.RequestId}
+	reply.Body = &wirev1.ControllerMessage_Tickets{Tickets: &wirev1.TicketReply{Index: 1, Tickets: []*wirev1.Ticket{ticket}}}
+	if request.GetDial() != nil {
+		reply.Body = &wirev1.ControllerMessage_Dial{Dial: &wirev1.DialReply{Index: 1, Ticket: ticket}}
+	}
+	s.deliver(reply)
+}
+
+func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
+	const oldDigest, newDigest = 11, 12
+	for name, arrange := range map[string]func(*ticketSource){
+		"an announcement passes the first dial's reply": func(s *ticketSource) {
+			s.resolveService()
+			s.announceDigest(newDigest)
+			s.answerRequest(0, oldDigest)
+		},
+		"an announcement and the refresh pass the prefetch's reply": func(s *ticketSource) {
+			s.ingress.storeConfirmation(s.now, s.client, 1, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+			s.runFor(time.Millisecond)
+			s.announceDigest(newDigest)
+			s.answerRequest(1, newDigest)
+			s.answerRequest(0, oldDigest)
+		},
+		"an announcement of the cached digest passes a dial's reply": func(s *ticketSource) {
+			s.resolveService()
+			s.answerRequest(0, newDigest)
+			s.resolveService()
+			s.announceDigest(newDigest)
+			s.answerRequest(0, oldDigest)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTicketSource(t)
+			arrange(s)
+			if len(s.requests) != 1 {
+				t.Fatalf("request_count=%d after an outdated ticket, expected 1", len(s.requests))
+			}
+			s.answerRequest(0, newDigest)
+			if digest := s.ingress.services.Get(1).presenceDigest; digest != newDigest || len(s.requests) != 0 {
+				t.Errorf("digest=%d request_count=%d, expected %d and 0", digest, len(s.requests), newDigest)
+			}
+		})
+	}
+}
