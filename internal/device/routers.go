@@ -283,7 +283,9 @@ func (m *Machine) connect(now clock.Instant, r *router, isPolled bool) {
 	r.attemptedAt = max(now, 1)
 	m.selection.attachments = append(m.selection.attachments, r.attachment)
 	m.stats.ConnectionAttempts++
-	m.output.Connect(r.attachment, r.selectConnectTimeout(isPolled))
+	s := &m.selection
+	isOptional := m.listeners.Len() == 0 && len(s.roams) == 0 && s.findHealthy(now) != nil
+	m.output.Connect(r.attachment, r.selectConnectTimeout(isPolled || isOptional))
 }
 
 // countLate counts the routers that are silent, or late with a first attempt.
@@ -302,14 +304,15 @@ func stretchWindow(window time.Duration, lateCount int) time.Duration {
 	return window << (2 * min(lateCount, 3))
 }
 
-// selectConnectTimeout keeps the kernel's SYN backoff from delaying the return of a polled
-// router. Every few attempts it allows for a path that has become slower.
-func (r *router) selectConnectTimeout(isPolled bool) time.Duration {
+// selectConnectTimeout gives a probe one SYN, so that the device's backoff alone times the attempts.
+// The kernel's repeats would delay a host's return, and bring all clients back at once.
+// Every few attempts it allows for a path that has become slower.
+func (r *router) selectConnectTimeout(isProbe bool) time.Duration {
 	const longAttemptPeriod = 16
-	if isPolled && r.roundTrip != 0 && r.attemptCount%longAttemptPeriod != 0 {
+	if isProbe && r.roundTrip != 0 && r.attemptCount%longAttemptPeriod != 0 {
 		return connectStagger + 2*r.roundTrip
 	}
-	if isPolled {
+	if isProbe {
 		return connectTimeout
 	}
 	return connectTimeout << ((r.attemptCount - 1) % 3)
