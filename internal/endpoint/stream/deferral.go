@@ -51,9 +51,11 @@ func (m *Machine) endDeferral() {
 	m.recovery.overdueAt = clock.Never
 }
 
-// repeatDeferred answers a ping that shows that the peer lacks a deferred reply.
+// repeatDeferred answers a ping that shows that the peer lacks a deferred reply. The reply is all that
+// is in flight, so the stream continues on route as an idle one would: its own may have lost the reply.
 func (m *Machine) repeatDeferred(now clock.Instant, route Route) {
 	if m.recovery.isDeferred {
+		m.route = route
 		repeated := Segment{}
 		m.sender.fillSegment(&repeated, m.sender.acked, m.sender.flightSize())
 		m.transmit(now, route, protocol.FlagRepair, repeated)
