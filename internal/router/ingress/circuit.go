@@ -111,7 +111,7 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 		preferred = 1
 	}
 	if flags&protocol.FlagRepair != 0 {
-		t.suspectRoute(now, entry, 1-preferred)
+		t.suspectRoute(now, target, 1-preferred)
 	}
 	if channel.IsRepeat {
 		flags |= protocol.FlagRepair
@@ -218,7 +218,7 @@ func (t *Ingress) classifyArrival(now clock.Instant, source *listener, flags pro
 	isRepair := flags&protocol.FlagRepair != 0
 	if index := t.recordArrival(now, source, path); index >= 0 {
 		if isRepair {
-			t.suspectRoute(now, entry, 1-index)
+			t.suspectRoute(now, source, 1-index)
 		}
 		return protocol.Route(index)
 	}

@@ -95,19 +95,28 @@ func (t *Ingress) abandonListener(now clock.Instant, gone *listener, reason *api
 	t.endInquiry(gone)
 }
 
-func (t *Ingress) sendInquiry(now clock.Instant, target *listener) {
+func (t *Ingress) newProbe() *wirev1.CircuitMessage {
 	t.lastRequestID++
-	message := &wirev1.CircuitMessage{RequestId: t.lastRequestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
+	return &wirev1.CircuitMessage{RequestId: t.lastRequestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
+}
+
+func (t *Ingress) sendInquiry(now clock.Instant, target *listener) {
+	message := t.newProbe()
 	if groups := target.inquiry.groups; len(groups) > 0 {
 		groups[0].requestID = cmp.Or(groups[0].requestID, t.lastRequestID)
 		message = &wirev1.CircuitMessage{RequestId: groups[0].requestID, Body: &wirev1.CircuitMessage_Closed{Closed: groups[0].closed}}
 	}
 	t.awaitListener(now, target)
 	for _, path := range []protocol.Path{target.routes.routes[0].path, target.routes.routes[1].path, target.learnedPath} {
-		if path.Len() > 0 {
-			t.header = protocol.Header{Path: path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Binding: target.binding}
-			t.links.SendMessage(now, 0, &t.header, message)
-		}
+		t.sendToListener(now, 0, path, target.binding, message)
+	}
+}
+
+// sendToListener does nothing if path is empty.
+func (t *Ingress) sendToListener(now clock.Instant, flags protocol.Flags, path protocol.Path, binding ids.Binding, message *wirev1.CircuitMessage) {
+	if path.Len() > 0 {
+		t.header = protocol.Header{Path: path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Binding: binding}
+		t.links.SendMessage(now, flags, &t.header, message)
 	}
 }
 
@@ -176,10 +185,7 @@ func (t *Ingress) announceRoutes(now clock.Instant, target *listener) {
 	}
 	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_AuditReply{AuditReply: &wirev1.AuditReply{Routes: target.routes.encodeRoutes()}}}
 	for _, current := range target.routes.routes {
-		if current.path.Len() > 0 {
-			t.header = protocol.Header{Path: current.path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Binding: target.binding}
-			t.links.SendMessage(now, protocol.FlagBackground, &t.header, message)
-		}
+		t.sendToListener(now, protocol.FlagBackground, current.path, target.binding, message)
 	}
 }
 

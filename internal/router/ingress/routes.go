@@ -21,6 +21,8 @@ const (
 	// suspicionMargin is how long beyond its round trip a route may leave an endpoint's test unanswered.
 	// By then controllers have announced a dead router, so the hints, which also name healthy ones, are seldom needed.
 	suspicionMargin = 1500 * time.Millisecond
+	// probeDelay is when the ingress tests a suspected route itself. The endpoint may have tested another one, such as a replaced route.
+	probeDelay = suspicionMargin / 3
 )
 
 // routeKey is a listener's egresses, ascending. The second may be 0.
@@ -34,6 +36,8 @@ type route struct {
 	receivedAt clock.Instant
 	// suspectedAt is when an endpoint began to repair on the other route, with nothing received here since, or 0.
 	suspectedAt clock.Instant
+	// probeBinding is the listener that will be probed if the suspicion lasts for probeDelay, or 0 once it was.
+	probeBinding ids.Binding
 	// downUntil is when the route is used again although nothing has arrived on it.
 	downUntil clock.Instant
 }
@@ -154,17 +158,26 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 	if len(added) == 0 {
 		return
 	}
-	// Failed routes are replaced first. One that the controller omits stays if nothing
-	// replaces it: that controller may see less of the network than this router reaches.
-	for _, wantsFailed := range []bool{true, false} {
+	replaceWhere := func(matches func(current *route, replacement route) bool) {
 		for index := range entry.routes {
-			if !isKept[index] && len(added) > 0 && (!wantsFailed || !entry.routes[index].isUsable(now)) {
-				entry.routes[index] = added[0]
+			found := slices.IndexFunc(added, func(replacement route) bool { return matches(&entry.routes[index], replacement) })
+			if !isKept[index] && found >= 0 {
+				entry.routes[index] = added[found]
 				isKept[index] = true
-				added = added[1:]
+				added = slices.Delete(added, found, found+1)
 			}
 		}
 	}
+	// Devices remember by index which route has failed. If both change, a dead egress must not take the index of the live one.
+	if len(added) == len(entry.routes) {
+		replaceWhere(func(current *route, replacement route) bool {
+			return current.path.Len() > 0 && current.path.Destination() == replacement.path.Destination()
+		})
+	}
+	// Failed routes are replaced first. One that the controller omits stays if nothing
+	// replaces it: that controller may see less of the network than this router reaches.
+	replaceWhere(func(current *route, _ route) bool { return !current.isUsable(now) })
+	replaceWhere(func(*route, route) bool { return true })
 	for _, user := range entry.users.Values() {
 		t.announceRoutes(now, user)
 	}
@@ -278,11 +291,13 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 
 // suspectRoute starts to time a route that an endpoint is testing. It finds a
 // router that keeps its links up and withholds frames.
-func (t *Ingress) suspectRoute(now clock.Instant, entry *routeEntry, index int) {
+func (t *Ingress) suspectRoute(now clock.Instant, target *listener, index int) {
+	entry := target.routes
 	suspect := &entry.routes[index]
 	if suspect.isUsable(now) && suspect.suspectedAt == 0 && now.Sub(suspect.receivedAt) > suspect.roundTrip {
 		suspect.suspectedAt = now
-		t.Timers.ScheduleBy(&entry.timer, now.Add(suspect.roundTrip+suspicionMargin))
+		suspect.probeBinding = target.binding
+		t.Timers.ScheduleBy(&entry.timer, now.Add(probeDelay))
 	}
 }
 
@@ -292,6 +307,12 @@ func (t *Ingress) judgeSuspects(now clock.Instant, entry *routeEntry) {
 		suspect := &entry.routes[index]
 		switch deadline := suspect.suspectedAt.Add(suspect.roundTrip + suspicionMargin); {
 		case suspect.suspectedAt == 0:
+		case now < suspect.suspectedAt.Add(probeDelay):
+			t.Timers.ScheduleBy(&entry.timer, suspect.suspectedAt.Add(probeDelay))
+		case suspect.probeBinding != 0:
+			t.sendToListener(now, protocol.FlagUrgent, suspect.path, suspect.probeBinding, t.newProbe())
+			suspect.probeBinding = 0
+			t.Timers.ScheduleBy(&entry.timer, deadline)
 		case now < deadline:
 			t.Timers.ScheduleBy(&entry.timer, deadline)
 		case entry.routes[1-index].receivedAt < suspect.suspectedAt:
