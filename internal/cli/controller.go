@@ -63,7 +63,7 @@ func (a *application) runController(ctx context.Context, path string) error {
 		return err
 	}
 	a.setDefaultLogLevel(config.Level())
-	running, err := controller.Start(controller.Options{Config: config, Credentials: credentials, Logger: a.newLogger()})
+	running, err := controller.Start(controller.Options{Config: config, Credentials: credentials, Logger: a.newQueuedLogger()})
 	if err != nil {
 		return err
 	}

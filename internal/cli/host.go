@@ -91,7 +91,7 @@ func (a *application) newHostCommand() *cobra.Command {
 		drainContext, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })
-		if err := tunnel.Host(ctx, services, drainTimeout, a.newLogger()); err != nil {
+		if err := tunnel.Host(ctx, services, drainTimeout, a.newQueuedLogger()); err != nil {
 			return err
 		}
 		// The end of a reply may still be on its way to a slow client.

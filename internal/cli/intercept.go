@@ -70,7 +70,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		}
 		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
 		options.NamesFile = a.identityFile + ".names"
-		options.Logger = a.newLogger()
+		options.Logger = a.newQueuedLogger()
 		if opened, err = intercept.Open(options); err != nil {
 			return err
 		}

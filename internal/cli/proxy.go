@@ -46,7 +46,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("service", "socks5")
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
-		return serveProxy(ctx, overlay, entries, a.newLogger())
+		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
 	})
 	prependCheck(command, func() (err error) {
 		entries, err = parseProxyEntries(services, addresses, *socks5)

@@ -49,6 +49,8 @@ type application struct {
 	arguments      []string
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	// log writes to stderr.
+	log logQueue
 	// parsed is set once a command's flags and arguments have been accepted.
 	parsed bool
 }
@@ -62,9 +64,11 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	a := &application{format: output.Table, arguments: arguments, stdin: stdin, stdout: stdout, stderr: stderr}
+	a.log = logQueue{output: stderr, newLogger: a.newLoggerFor}
 	root := a.newRootCommand()
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
+	a.log.flush()
 	if err == nil {
 		return 0
 	}
@@ -206,12 +210,14 @@ func (a *application) setDefaultLogLevel(level slog.Level) {
 	}
 }
 
-func (a *application) newLogger() *slog.Logger {
+func (a *application) newLogger() *slog.Logger { return a.newLoggerFor(a.stderr) }
+
+func (a *application) newLoggerFor(writer io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: a.logLevel}
 	if a.format == output.JSON {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+		return slog.New(slog.NewJSONHandler(writer, options))
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	return slog.New(slog.NewTextHandler(writer, options))
 }
 
 func (a *application) writeResult(document any, writeText func(*output.Text)) error {

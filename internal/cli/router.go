@@ -47,7 +47,7 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 	running, err := router.Start(router.Options{
 		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,
-		Logger: a.newLogger(), Observer: registry.CountEvent, DisableTicketCache: config.IsTicketCacheOff(),
+		Logger: a.newQueuedLogger(), Observer: registry.CountEvent, DisableTicketCache: config.IsTicketCacheOff(),
 	})
 	if err != nil {
 		return err

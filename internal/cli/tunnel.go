@@ -29,7 +29,7 @@ func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, 
 		if err := a.requireIdentity(); err != nil {
 			return err
 		}
-		options := []sdk.Option{sdk.WithRouters(flags.routers...), sdk.WithController(a.controller), sdk.WithLogger(a.newLogger())}
+		options := []sdk.Option{sdk.WithRouters(flags.routers...), sdk.WithController(a.controller), sdk.WithLogger(a.newQueuedLogger())}
 		source, closeSource, err := a.openIDTokenSource()
 		if err != nil {
 			return err
