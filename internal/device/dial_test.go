@@ -320,3 +320,24 @@ func TestCancelledDialReportsNoDenialThatWasNotFinal(t *testing.T) {
 		t.Error("no error's text names the refused token")
 	}
 }
+
+// The stream has waited for a controller, and the first one to answer has not heard from the host yet.
+func TestStreamResumesIfItsHostReturnsWithinTheAbsenceTimeout(t *testing.T) {
+	for absence := time.Second; absence < streamAbsenceTimeout-time.Second; absence += time.Second {
+		n := newTestNetwork(t, lan)
+		host := n.startHost()
+		channel := n.newDevice(nil).dial()
+		var failure error = apierror.Unavailable
+		n.intercept = func(*wirev1.DeviceMessage) *wirev1.EdgeMessage { return newErrorMessage(failure) }
+		n.circuits[0].conn.closeChannel(n.circuits[0].channel, apierror.CircuitLost, false)
+		n.runFor(3 * time.Second)
+		failure = apierror.NoTerminator
+		n.runFor(absence)
+		n.intercept = nil
+		n.runFor(streamAbsenceTimeout + time.Second - absence)
+		if err := channel.Stream().Err(); err != nil {
+			t.Fatalf("absence=%s: %v", absence, err)
+		}
+		n.transfer(channel.Stream(), host.accepted[0])
+	}
+}

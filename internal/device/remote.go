@@ -159,7 +159,12 @@ func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
 
 func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error) {
 	m := r.target.machine
+	r.recordAbsence(now, err)
 	r.retry.postpone(m, now, err)
+	// However long the backoff is, the listener is looked for again just before its streams are reset.
+	if lastCheckAt := r.absentAt.Add(streamAbsenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
+		r.retry.backgroundAt = min(r.retry.backgroundAt, lastCheckAt)
+	}
 	if isProofRefusal(err) && !r.hasRefusedToken {
 		r.hasRefusedToken = true
 		m.discardToken(now, serial)
@@ -168,11 +173,20 @@ func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error)
 	r.hasRefusedToken = false
 	if isDenial(err) {
 		r.failDetached(now, err)
-		return
 	}
-	if errors.Is(err, apierror.NoTerminator) {
-		r.absentAt = cmp.Or(r.absentAt, now)
+}
+
+// recordAbsence starts the listener's absence with a new backoff, and ends it if no controller can confirm it.
+func (r *remote) recordAbsence(now clock.Instant, err error) {
+	switch {
+	case errors.Is(err, apierror.NoTerminator):
+		if r.absentAt == 0 {
+			r.absentAt = now
+			r.retry.reset()
+		}
 		r.absenceCause = err
+	case errors.Is(err, apierror.Unavailable):
+		r.absentAt = 0
 	}
 }
 
