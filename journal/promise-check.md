@@ -140,6 +140,10 @@ so it read the routers, the device, the endpoint and the access decisions first,
 | Routers give staff 10 s to log in after an outage, but a background login backed off to 32 s. Idle staff streams were reset by the recovery. | Reading the two constants side by side | A staff login backs off to 5 s. |
 | A circuit escaped `close_on_session_expiry` if its dial was answered just after the expiry, or before the router's first beacon. | Reading | The timer runs whenever the client has a circuit, and waits for cluster time. |
 | A compromised ingress that claimed an ever greater index postponed the egress's denial for good: 40 of 40 later frames passed. | Reading | A claim that was doubted once gets no more time, and a standing denial holds while a controller is current. |
+| A dial that timed out during the login after a token's expiry matched `ErrUnauthenticated`, which callers treat as final. | Seed 123 | A denial that did not end the call is reported as `ErrUnavailable`. |
+| A stream was reset as "offline for 15s" although its host had returned. The backoff had grown while no controller answered, so the device never asked again. | Seed 133, and the new staff stream, whose client makes no other dial | An absence starts a new backoff, ends when no controller confirms it, and is checked once more before the reset. |
+| A stalled log stopped every stream of a router at its next log line, because routers log under their lock. | Freezing the cluster's file system for 3 s at a time: 18 streams stalled | Commands that serve traffic queue their log. Three stalls remained, probably because the test's hosts write to the same disk and routers were restarted on it. |
+| The simulator hid a reset that preceded the first byte, because its offsets are negative and the due time started at 0. `region-loss` failed F3 in 3 of 6 runs. | Printing the stuck handshakes, after wrong guesses about routes and ranks | The due time starts at the connection's creation. |
 
 Holding every first open until a controller answers would also close the second fault, but puts a controller back on the path of a connect.
 The history costs two maps of at most 2,048 entries. When one is dropped its greatest index applies to every access, which can cost one check but never a wrong answer.
@@ -167,6 +171,10 @@ The new SDK cannot talk to v0.2.0's routers, so the defects were planted in a co
 | An endpoint drops every fourth datagram | datagrams |
 | The cipher copies its input | `TestRoutersHoldNoPayload`, which reads `/proc/PID/mem` of every router. Its control is a second marker, which the router that hosts that service must hold. |
 
+**One failure has no known cause.** In seed 111 the only running controller answered nothing for 2.9 s, not even local reads, so three requests missed P1's 1 s.
+Another controller stopped at the same instant, and killed ones took up to 260 ms to exit. The routers and the test process had no delay, and the machine's load average was about 60.
+A frozen disk does not reproduce it: local reads went on. A watch for threads in uninterruptible sleep saw none in later runs. The second check met a similar stall of 563 ms.
+
 ### Tests that their authors changed
 
 | Change | Verdict |
@@ -177,6 +185,7 @@ The new SDK cannot talk to v0.2.0's routers, so the defects were planted in a co
 | The consensus simulation counts an old disk as rejoined only once it reaches every peer | The old rule was wrong. With it, seed 2358 is the only failure in seeds 2000 to 3499: it demands logins from an old disk that a returning peer has rightly exposed. The exemption covers only disks that no router can expose. |
 | The SDK's ported tests | As strict. `TestClientLeavesForbiddenRouter` waits for the cache, and `test/promises` bounds that at 2 s. Four removed tests have successors in `internal/device`, which fail when the unknown outcome or the stale denial is removed. |
 | The router's ported tests | As strict, but the rewrite dropped the tests of the previous hop, of forwarding by edge routers, of a silent link, of forged passes and of a revocation's owner and epoch. They are back. |
+| `TestLogRefusesThePendingBlockOfARemovedAdmin` removes the admin first | As strict. In the old order the block reached the majority while its actor was still an admin. |
 | Linearizability without a search | Stricter: no timeout drops operations, and a test compares it with Porcupine. |
 | P4 follows the ticket's issuer | Right, since the owner no longer authorizes an open. It does not see who confirmed the session. The rule that revoked access opens nothing after its limit covers that. |
 | The 0.5% limit on ineligible connects is derived from the faults | Weaker: eight older scenarios lost it. They now set `keeps_endpoints`, and a test lists the four that may lift it. |
