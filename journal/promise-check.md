@@ -143,7 +143,7 @@ so it read the routers, the device, the endpoint and the access decisions first,
 | A dial that timed out during the login after a token's expiry matched `ErrUnauthenticated`, which callers treat as final. | Seed 123 | A denial that did not end the call is reported as `ErrUnavailable`. |
 | A stream was reset as "offline for 15s" although its host had returned. The backoff had grown while no controller answered, so the device never asked again. | Seed 133, and the new staff stream, whose client makes no other dial | An absence starts a new backoff, ends when no controller confirms it, and is checked once more before the reset. |
 | A stalled log stopped every stream of a router at its next log line, because routers log under their lock. | Freezing the cluster's file system for 3 s at a time: 18 streams stalled | Commands that serve traffic queue their log. Three stalls remained, probably because the test's hosts write to the same disk and routers were restarted on it. |
-| The simulator hid a reset that preceded the first byte, because its offsets are negative and the due time started at 0. `region-loss` failed F3 in 3 of 6 runs. | Printing the stuck handshakes, after wrong guesses about routes and ranks | The due time starts at the connection's creation. |
+| The simulator hid a reset that preceded the first byte, because its offsets are negative and the due time started at 0. `region-loss` failed F3 in 3 of 5 runs. | Printing the stuck handshakes, after wrong guesses about routes and ranks | The due time starts at the connection's creation. |
 
 Holding every first open until a controller answers would also close the second fault, but puts a controller back on the path of a connect.
 The history costs two maps of at most 2,048 entries. When one is dropped its greatest index applies to every access, which can cost one check but never a wrong answer.
@@ -173,7 +173,7 @@ The new SDK cannot talk to v0.2.0's routers, so the defects were planted in a co
 
 **One failure has no known cause.** In seed 111 the only running controller answered nothing for 2.9 s, not even local reads, so three requests missed P1's 1 s.
 Another controller stopped at the same instant, and killed ones took up to 260 ms to exit. The routers and the test process had no delay, and the machine's load average was about 60.
-A frozen disk does not reproduce it: local reads went on. A watch for threads in uninterruptible sleep saw none in later runs. The second check met a similar stall of 563 ms.
+A frozen disk does not reproduce it: local reads went on. The second check met a similar stall of 563 ms.
 
 ### Tests that their authors changed
 
