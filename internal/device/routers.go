@@ -177,7 +177,9 @@ func (m *Machine) connectRouters(now clock.Instant) {
 	if !isUrgent && !m.hasReached(now, s.reconnectAt) {
 		return
 	}
-	isForeground := isUrgent && s.findHealthy(now) == nil
+	// While an attempt is likely to succeed, quick retries of a failed router would only compete with it.
+	hasExpectedAttempt := slices.ContainsFunc(s.attachments, func(a *Attachment) bool { return a.state != stateReady && a.isExpected(now) })
+	isForeground := isUrgent && !hasExpectedAttempt && s.findHealthy(now) == nil
 	width := neededCount + m.countExtraAttempts(now, neededCount)
 	healthyCount := 0
 	s.expectedCount = 0

@@ -38,6 +38,20 @@ func TestSilentIngressIsReplaced(t *testing.T) {
 	}
 }
 
+func TestRefusingRouterIsNotRetriedDuringHandshakeWithAnother(t *testing.T) {
+	n := newTestNetwork(t, lan, 80*time.Millisecond, lan)
+	host := n.startHost("edge-3")
+	device := n.newDevice(nil, "edge-1", "edge-2")
+	stream := device.dial().Stream()
+	n.runFor(2 * lingerTime)
+	previousCount := device.Stats().ConnectionAttempts
+	n.setState(n.routers[0], routerRefusing)
+	n.transfer(stream, host.accepted[0])
+	if attemptCount := device.Stats().ConnectionAttempts - previousCount; attemptCount != 2 {
+		t.Errorf("attempt_count=%d, expected one at each of 2 routers", attemptCount)
+	}
+}
+
 func TestPauseCausesNoReconnectStorm(t *testing.T) {
 	for name, state := range map[string]routerState{"frozen": routerFrozen, "unreachable": routerUnreachable} {
 		t.Run(name, func(t *testing.T) {
