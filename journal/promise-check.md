@@ -142,6 +142,7 @@ so it read the routers, the device, the endpoint and the access decisions first,
 | A compromised ingress that claimed an ever greater index postponed the egress's denial for good: 40 of 40 later frames passed. | Reading | A claim that was doubted once gets no more time, and a standing denial holds while a controller is current. |
 | A dial that timed out during the login after a token's expiry matched `ErrUnauthenticated`, which callers treat as final. | Seed 123 | A denial that did not end the call is reported as `ErrUnavailable`. |
 | A stream was reset as "offline for 15s" although its host had returned. The backoff had grown while no controller answered, so the device never asked again. | Seed 133, and the new staff stream, whose client makes no other dial | An absence starts a new backoff, ends when no controller confirms it, and is checked once more before the reset. |
+| A person with a pending block enrolled a new device in the moment between the return of quorum and the commit. A blocked admin's token worked then too. | Seed 123, repeated | An enrollment is also tried against the state with the pending blocks applied. |
 | A stalled log stopped every stream of a router at its next log line, because routers log under their lock. | Freezing the cluster's file system for 3 s at a time: 18 streams stalled | Commands that serve traffic queue their log. Three stalls remained, probably because the test's hosts write to the same disk and routers were restarted on it. |
 | The simulator hid a reset that preceded the first byte, because its offsets are negative and the due time started at 0. `region-loss` failed F3 in 3 of 5 runs. | Printing the stuck handshakes, after wrong guesses about routes and ranks | The due time starts at the connection's creation. |
 
@@ -186,6 +187,7 @@ A frozen disk does not reproduce it: local reads went on. The second check met a
 | The SDK's ported tests | As strict. `TestClientLeavesForbiddenRouter` waits for the cache, and `test/promises` bounds that at 2 s. Four removed tests have successors in `internal/device`, which fail when the unknown outcome or the stale denial is removed. |
 | The router's ported tests | As strict, but the rewrite dropped the tests of the previous hop, of forwarding by edge routers, of a silent link, of forged passes and of a revocation's owner and epoch. They are back. |
 | `TestLogRefusesThePendingBlockOfARemovedAdmin` removes the admin first | As strict. In the old order the block reached the majority while its actor was still an admin. |
+| After the loss of a router's use, the host's end may take 30 s to reset | Right. The client's end keeps its 2 s, and the old test passed if either end was reset. |
 | Linearizability without a search | Stricter: no timeout drops operations, and a test compares it with Porcupine. |
 | P4 follows the ticket's issuer | Right, since the owner no longer authorizes an open. It does not see who confirmed the session. The rule that revoked access opens nothing after its limit covers that. |
 | The 0.5% limit on ineligible connects is derived from the faults | Weaker: eight older scenarios lost it. They now set `keeps_endpoints`, and a test lists the four that may lift it. |

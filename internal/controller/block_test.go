@@ -106,11 +106,28 @@ func TestReturningControllerAsksForBlocksBeforeItServes(t *testing.T) {
 
 // TestControllerAsksForBlocksWhenQuorumReturns restarts nothing after the block.
 func TestControllerAsksForBlocksWhenQuorumReturns(t *testing.T) {
+	t.Run("write", func(t *testing.T) {
+		expectRefusalWhenQuorumReturns(t, apierror.PermissionDenied, func(blockedAdmin *apiclient.Client, _ string) error {
+			return discard(blockedAdmin.Apply(t.Context(), &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "late"})}))
+		})
+	})
+	t.Run("enrollment", func(t *testing.T) {
+		expectRefusalWhenQuorumReturns(t, apierror.Unauthenticated, func(_ *apiclient.Client, token string) error {
+			return discard(apiclient.Enroll(t.Context(), apiclient.Enrollment{Token: token}, apiclient.Options{}))
+		})
+	})
+}
+
+// expectRefusalWhenQuorumReturns repeats act while an admin's block is pending. token is an enrollment token of that admin.
+func expectRefusalWhenQuorumReturns(t *testing.T, expected apierror.Code, act func(blockedAdmin *apiclient.Client, token string) error) {
 	c, ctx := newCluster(t, 3, bootstrap.Plan{}), t.Context()
 	var isMajorityCut, isHolderCut atomic.Bool
 	c.StartControllers()
 	c.startNetwork() // The router vouches for the restarted majority.
 	blockedAdmin := c.connect(c.enroll(&apiv1.Identity{Name: "blocked", Admin: new(true)}), 0)
+	token := testcluster.RetryTransient(c, func(context.Context) (*apiv1.CreateEnrollmentResponse, error) {
+		return blockedAdmin.CreateEnrollment(ctx, &apiv1.CreateEnrollmentRequest{Target: &apiv1.CreateEnrollmentRequest_Name{Name: "blocked"}})
+	}).Token
 	c.waitForReplication()
 	c.StopControllers(0, 1, 2)
 	isMajorityCut.Store(true)
@@ -123,9 +140,9 @@ func TestControllerAsksForBlocksWhenQuorumReturns(t *testing.T) {
 
 	isMajorityCut.Store(false)
 	for deadline := time.Now().Add(testcluster.WaitTimeout); ; {
-		_, err := blockedAdmin.Apply(ctx, &apiv1.ApplyRequest{Transaction: store.Put(&apiv1.Service{Name: "late"})})
-		if err == nil || errors.Is(err, apierror.PermissionDenied) || time.Now().After(deadline) {
-			requireCode(t, "write by the blocked admin", err, apierror.PermissionDenied)
+		err := act(blockedAdmin, token)
+		if err == nil || errors.Is(err, expected) || time.Now().After(deadline) {
+			requireCode(t, "use of the blocked admin's authority", err, expected)
 			return
 		}
 	}

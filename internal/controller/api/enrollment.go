@@ -168,6 +168,13 @@ func (s *Server) commitEnrollment(ctx context.Context, request *apiv1.EnrollRequ
 	if name := result.GetEnrolled().GetName(); request.IdToken == "" && request.Name != "" && request.Name != name {
 		return nil, apierror.New(apierror.InvalidArgument, "the token is for %q and cannot enroll name=%.256q: omit the name", name, request.Name)
 	}
+	// A block of the subject, or of the token's creator, may not have committed yet.
+	s.Blocks.Synchronize(ctx)
+	if blocked := s.Blocks.ApplyPending(current.snapshot); blocked != current.snapshot {
+		if _, err := blocked.DryRun(transaction); err != nil {
+			return nil, replaceIndex(err, 0)
+		}
+	}
 	return s.Commit(ctx, transaction)
 }
 

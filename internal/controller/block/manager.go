@@ -207,6 +207,16 @@ func (m *Manager) Block(ctx context.Context, actor *apiv1.Actor, target store.Id
 	return response, nil
 }
 
+// ApplyPending returns the state that snapshot would have once the pending blocks have committed.
+func (m *Manager) ApplyPending(snapshot *store.Snapshot) *store.Snapshot {
+	for _, block := range m.pending.listBlocks() {
+		if next, _, err := snapshot.Apply(snapshot.Index()+1, buildTransaction(block)); err == nil {
+			snapshot = next
+		}
+	}
+	return snapshot
+}
+
 // ListPending returns the names of the identities with an uncommitted block, sorted.
 func (m *Manager) ListPending() []string {
 	var names []string
