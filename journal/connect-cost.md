@@ -51,12 +51,34 @@ The first 90 s of the same scenario with its faults, one run each. The hedged op
 | **Both routes** | 46.6 | 9.53 | 86; 97 ms | 144 ms |
 | Hedged | 43.1 | 9.34 | 92; 390 ms | 632 ms |
 
-## A second transit router's death
+## Data gaps after a second transit router's death, and after resets
 
-Both runs showed data gaps of 1.8 s when a second transit router died 5 s after the first. A trace showed that both routes of the stalled streams crossed that router.
-One cause is confirmed: the ingress's suspicion names every transit router of a failed route, healthy ones too, and the controller then finds no disjoint pair.
-The ingress now asks again each second while it has such hints and its routes share a router. **That did not remove the gaps.** Of about 300 streams, the slowest still waits 1.2 to 1.8 s,
-and the p99 was 246, 250 and 1,160 ms in three runs, against 1,170, 1,750 and 1,063 before. (The first two asked again after 3 s.) The remaining cause is not known. A single router's death stays under 250 ms.
+Both runs showed data gaps of 1.8 s when a second transit router died 5 s after the first. Asking again each second for routes that a hint had made share a router did not remove them.
+Later, `region-fire.yaml --scale 0.03 --seed 51` had a p99 of 492 ms, and `router-deaths.yaml` 366 ms after an egress's reset and 841 ms after an ingress's.
+A temporary log of every timeout, repair, route change and connection attempt showed four causes.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A host repeated a lost deferred reply on the route of the ping, but stayed on the dead route. The client had nothing in flight and followed without a new generation, so the next reply waited for the host's own timeout. | All 9 slow streams of one run, after either death | The host continues on the route of the repetition. |
+| A repair made the ingress suspect the route that it had not taken, and nothing tested that route. After 1.5 s of idleness its healthy routers became hints, and the controller found no disjoint pair. | Hints that named only live routers, and routes that shared one, 3.7 and 4.3 s after the first death | The ingress probes a suspected route after 500 ms. |
+| When both routes of an entry changed, the first new one took the failed index. The live egress moved there, and the dead, retained one to the index to which devices were moving. | Repairs went to the dead egress, and the gaps were 350 to 415 ms | Each egress keeps its index. |
+| A device dialed its killed ingress three or four more times during its handshake with the next. About 280 devices and both ends of their handshakes share one process of 4 processors. | The process used 2.7 s of CPU in 0.9 s | Quick retries wait while another attempt is expected to succeed. |
+
+p99 in ms, on an 8-core VM, one run each with all four fixes. The first two were not measured apart.
+
+| | Before | After |
+|---|---|---|
+| Two silent transit routers | 492, at most 574 | 207, at most 208 |
+| Reset of an egress, device sends | 366; 404 | 200 |
+| Reset of an ingress, device sends | 841; 851 | 314 |
+
+The last fix alone, in a scenario of 10 s with only that fault, alternately: 746, 645 and 875 ms without it, and 576, 596 and 420 with it. One earlier run with it had 859.
+That gap still measures the simulator's CPU: with 8 processors for the process it was 543 ms in the run that followed.
+
+Wrong guesses: a stale alternate route at the host, the endpoint's probe budget (every slow stream had credit), and a regression behind the ingress's figure (commit 77bbd61 has 760 ms on the same VM).
+The gaps over 1 s did not occur in the logged runs, so that the second cause explains them is an inference.
+
+Not changed: a host whose replies are all deferred never measures its round trip. It keeps the open's estimate, which in the slow streams was 109 to 248 ms where the client measured 38 to 80, and its own timeouts are as much longer.
 
 ## One connection through `proxy` and `host`
 
