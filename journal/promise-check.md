@@ -172,9 +172,10 @@ The new SDK cannot talk to v0.2.0's routers, so the defects were planted in a co
 | An endpoint drops every fourth datagram | datagrams |
 | The cipher copies its input | `TestRoutersHoldNoPayload`, which reads `/proc/PID/mem` of every router. Its control is a second marker, which the router that hosts that service must hold. |
 
-**One failure has no known cause.** In seed 111 the only running controller answered nothing for 2.9 s, not even local reads, so three requests missed P1's 1 s.
-Another controller stopped at the same instant, and killed ones took up to 260 ms to exit. The routers and the test process had no delay, and the machine's load average was about 60.
-A frozen disk does not reproduce it: local reads went on. The second check met a similar stall of 563 ms.
+**Controllers froze for up to 3 s after a recovery.** In seed 111 the only running controller answered nothing for 2.9 s, not even local reads, so three requests missed P1's 1 s.
+The first guess was the busy machine, and the second the disk, but local reads went on with the file system frozen. That experiment found the stalled log instead.
+All such stalls came late in a run, after a recovery, and `GODEBUG=gctrace=1` then showed a live heap of 1.8 GB and collections of up to 6 s. The presence table was a slice
+indexed by identity ID, and each recovery skips 2²⁴ IDs. It is now a map.
 
 ### Tests that their authors changed
 

@@ -131,7 +131,7 @@ func (t *Table) save(file File) error {
 	nowMs := t.readTimeMs()
 	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
 	t.mutex.Lock()
-	isChanged, identityCount := t.isChanged, len(t.devices)
+	isChanged, identityCount := t.isChanged, len(t.identities)
 	t.isChanged = false
 	header.StartedAtMs = t.startedAtMs
 	for router, current := range t.feeds {
@@ -159,11 +159,11 @@ func (t *Table) save(file File) error {
 func (t *Table) appendSaved(page []savedAttachment, start, end int, nowMs int64) []savedAttachment {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for id := start; id < end; id++ {
+	for _, id := range t.identities[start:end] {
 		for _, found := range t.devices[id] {
 			lastSeenMs, observedMs := found.readTimes(nowMs)
 			page = append(page, savedAttachment{
-				Identity: ids.Identity(id), Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
+				Identity: id, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
 				SourceAddress: found.sourceAddress, Version: found.version.Value(),
 				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs,
 			})

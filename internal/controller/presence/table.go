@@ -61,8 +61,9 @@ type Table struct {
 
 	// mutex is a leaf. No holder scans all devices.
 	mutex sync.RWMutex
-	// devices is indexed by identity ID.
-	devices [][]attachment
+	// devices is a map, because each recovery skips millions of IDs. identities lists its keys, and only grows.
+	devices    map[ids.Identity][]attachment
+	identities []ids.Identity
 	// feeds holds each router's newest feed.
 	feeds    map[ids.Router]*feed
 	refusals map[ids.Identity]Refusal
@@ -74,13 +75,16 @@ type Table struct {
 
 // NewTable returns an empty Table.
 func NewTable(readTimeMs func() int64) *Table {
-	return &Table{readTimeMs: readTimeMs, feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{}}
+	return &Table{
+		readTimeMs: readTimeMs, devices: map[ids.Identity][]attachment{},
+		feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{},
+	}
 }
 
 // ApplyReport records a report of router. snapshot bounds the identity IDs.
 func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report *wirev1.DeviceReport) {
 	nowMs := t.readTimeMs()
-	maxID := uint64(snapshot.LastID(apiv1.Kind_KIND_IDENTITY)) + identitySlack
+	lastID := snapshot.LastID(apiv1.Kind_KIND_IDENTITY)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startedAtMs = cmp.Or(t.startedAtMs, nowMs)
@@ -95,7 +99,8 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 		t.feeds[router] = current
 	}
 	for _, state := range report.Devices {
-		if uint64(state.IdentityId) > maxID {
+		_, exists := snapshot.Identity(ids.Identity(state.IdentityId))
+		if mayBeNew := state.IdentityId > lastID && state.IdentityId-lastID <= identitySlack; !exists && !mayBeNew {
 			continue
 		}
 		t.putAttachment(ids.Identity(state.IdentityId), nowMs, attachment{
@@ -112,8 +117,8 @@ func sanitizeText(text string) string {
 
 // putAttachment keeps, for each key, the attachments that are held and the newest other one.
 func (t *Table) putAttachment(id ids.Identity, nowMs int64, added attachment) {
-	if int(id) >= len(t.devices) {
-		t.devices = append(t.devices, make([][]attachment, int(id)+1-len(t.devices))...)
+	if _, isKnown := t.devices[id]; !isKnown {
+		t.identities = append(t.identities, id)
 	}
 	attachments := slices.DeleteFunc(t.devices[id], func(other attachment) bool {
 		return other.keyPrefix == added.keyPrefix && other.feed.router == added.feed.router
@@ -179,15 +184,13 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	*device = Device{Routers: device.Routers[:0]}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if int(identity.ID) >= len(t.devices) {
-		return
-	}
+	attachments := t.devices[identity.ID]
 	var (
 		newest         *attachment
 		otherKeySeenMs int64
 	)
-	for index := range t.devices[identity.ID] {
-		found := &t.devices[identity.ID][index]
+	for index := range attachments {
+		found := &attachments[index]
 		lastSeenMs, observedMs := found.readTimes(nowMs)
 		if !identity.Enrolled || found.keyPrefix != identity.KeyPrefix() {
 			otherKeySeenMs = max(otherKeySeenMs, lastSeenMs)

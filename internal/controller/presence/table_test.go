@@ -116,7 +116,7 @@ func TestInvalidReportsAreBounded(t *testing.T) {
 	}
 	f.report(1, false, newState(true, "\xff"+string(make([]byte, 1000)), 1<<60))
 	device := f.readDevice(1)
-	if len(f.devices) != 2 || len(f.devices[1]) != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
+	if len(f.devices) != 1 || len(f.devices[1]) != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
 		t.Errorf("%d identities, %d attachments, device = %+v", len(f.devices), len(f.devices[1]), device)
 	}
 }
@@ -192,4 +192,16 @@ func BenchmarkTable(b *testing.B) {
 			newFixture().Load(file)
 		}
 	})
+}
+
+// A recovery skips 2²⁴ identity IDs.
+func TestMemoryDoesNotGrowWithTheGreatestID(t *testing.T) {
+	f := newFixture()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.putAttachment(1<<24, f.nowMs, attachment{feed: &feed{}})
+	runtime.ReadMemStats(&after)
+	if size := after.TotalAlloc - before.TotalAlloc; size > 1<<20 {
+		t.Errorf("one device took size=%d bytes, expected less than 1 MiB", size)
+	}
 }
