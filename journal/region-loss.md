@@ -1,0 +1,61 @@
+# The return of a lost region
+
+`region-loss.yaml` on one quiet 8-core machine failed F3 with seeds 21 and 53, and missed its goal of 400 ms at p99.9 in both windows.
+
+## A restarted router that carried no reply
+
+The failure came and went: a second run of seed 53 passed. With each of the canary's dials logged, seed 21 showed two canaries that never
+reached their *ingress*. One ended with a TLS handshake that had timed out after 10 s.
+
+The fault was the simulator's. A canary dials at the instant of the restart, and may reach the dead router's listening socket, which the
+simulator holds open during a silence. Closing it resets the connection. But a run's offsets are negative, and a connection that had received
+nothing had a due time of 0, so the reset was held for minutes. f1a6bd7 fixed that. No check changed, and F3 failed in none of 11 runs after it.
+The first failure of seed 53 logged no errors, so its cause is inferred.
+
+| Wrong guess | Why not |
+|---|---|
+| The ticket ranks another listener first | Each service has one host in the canary's region, which ranks first. |
+| Both routes end at the other egress | 150 seeds of the data-plane simulation, with a region restarted within 100 ms, all gave disjoint routes. |
+| The ingress keeps an outdated ticket | Not seen in any run, but possible. See below. |
+
+A status can pass a ticket reply, and the late ticket then replaced a newer one. No controller repeats an announcement, so the ingress lacked
+a listener or an egress until its next scheduled refresh. It now asks again if the last announcement arrived after the request and has another
+digest (c3a4287). `TestLateReplyLeavesNoOutdatedTicket` has three such orders, which all failed before.
+
+### Review of e04d3d3, which tests each route separately
+
+It is as strict for what F3 and T5 promise. It still needs a verified reply whose path ends at the restarted router, from the same start, with the same
+period and timeout. It no longer needs that router to be faster than the other egress, which nothing promises. A forced open ignores the ingress's
+mark on a failed route, but so does the second copy of an ordinary open. Neither canary shows that established streams move back.
+It doubles the canary's load to 80 dials a second, so four of them match this scenario's 300 connects a second until they get their reply.
+
+## Slow connects after the return
+
+They were slow in every region, for 3 to 5 s, while the process with the access routers and devices rose from 1 core to 3.
+TLS handshakes were 9.4 s of that process's 112 s of CPU in a whole run.
+
+The guess was the move of the streams, 2 s after each device connects. But the delay began in the first second. A client on its fallback router tried
+the preferred one with timeouts of 4, 8 and 16 s, so an attempt was pending for most of the time: at one instant, for 40 of 40 clients in a unit test.
+The repeated SYNs bypassed the jittered backoff. The simulator repeats one every second, which is harsher than a kernel that backs off.
+
+A client that has a healthy router now gives such an attempt one SYN, as a host already did (c1f5a69). Alternate runs, which differ only in that:
+
+| Seed | `after_return` warm p99.9, before | After | Generator lag p99, before | After |
+|---|---|---|---|---|
+| 21 | 681 ms | 146 ms | 7.6 ms | 2.7 ms |
+| 53 | 1,005 ms | 309 ms | 13.5 ms (void) | 5.8 ms |
+| 7 | 539 ms | 310 ms | 11.1 ms (void) | 3.3 ms |
+
+Five more runs with the change gave 135 to 372 ms. The cost is that clients stay on the remote router for longer, up to the backoff's 32 s.
+The east's median was about 40 ms instead of 11 for about 18 s after the return, where it had taken 5 s.
+
+## Slow and repeated connects after the loss
+
+This goal is still missed: p99.9 was 651 to 1,125 ms over those 11 runs.
+
+All 300 repeats of one run named a host of the east, which was dead. None had `OUTCOME_UNKNOWN` while its host lived. They go on for 13 s after the loss,
+because an idle device first learns of it when it sends early data to its dead ingress, and cannot know how far that went.
+
+In seed 53, every connect over 520 ms before the return began between 10 ms before the loss and 750 ms after it, and ended 0.8 to 1.5 s after it. Each had sent early data,
+moved to the fallback router, and waited until the controllers called the host's routers offline, which takes 1.25 s of silence. Later ones take about 350 ms.
+Giving up sooner would report `OUTCOME_UNKNOWN` for hosts that are only late. Faster detection of a lost region was not tried.
