@@ -73,7 +73,8 @@ p99 in ms, on an 8-core VM, one run each with all four fixes. The first two were
 | Reset of an ingress, device sends | 841; 851 | 314 |
 
 The last fix alone, in a scenario of 10 s with only that fault, alternately: 746, 645 and 875 ms without it, and 576, 596 and 420 with it. One earlier run with it had 859.
-That gap still measures the simulator's CPU: with 8 processors for the process it was 543 ms in the run that followed.
+**This gap still exceeds 600 ms in some runs.** With 8 processors for the process it was 543 ms in the short scenario and 685 ms in the whole one, so more processors are no remedy on this VM.
+The profile has no single large cost: handshakes are 21%, dials 10%, and the collector 9%. The spread between runs is not explained.
 
 Wrong guesses: a stale alternate route at the host, the endpoint's probe budget (every slow stream had credit), and a regression behind the ingress's figure (commit 77bbd61 has 760 ms on the same VM).
 The gaps over 1 s did not occur in the logged runs, so that the second cause explains them is an inference.
