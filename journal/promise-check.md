@@ -177,6 +177,21 @@ The first guess was the busy machine, and the second the disk, but local reads w
 All such stalls came late in a run, after a recovery, and `GODEBUG=gctrace=1` then showed a live heap of 1.8 GB and collections of up to 6 s. The presence table was a slice
 indexed by identity ID, and each recovery skips 2²⁴ IDs. It is now a map.
 
+### Runs
+
+Each seed ran for 2 to 4 minutes on a shared machine, at a load average of 20 to 85.
+
+| Seeds | Flags | Failed |
+|---|---|---|
+| 101, 102 | `-partitions` | none |
+| 111, 112 | `-uncached none` | 111: the frozen controller |
+| 121 to 124 | `-uncached edge` | 123: the denial at a timeout, and when repeated the enrollment |
+| 131 to 134 | `-partitions` | 133: the absent host. It passed with the fix. |
+| 141, 142, 201, 202 | | none |
+| 111 again, 211, 212, on 3eac55d | `-uncached none`, `-partitions`, `-uncached edge` | none. In seed 111 the greatest heap was 253 MB after four recoveries. |
+
+One run of seed 1 on ae50611, at a load average of 126, stalled two streams for up to 7 s with no fault active. It was not reproduced, and its cause is not known.
+
 ### Tests that their authors changed
 
 | Change | Verdict |
