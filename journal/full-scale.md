@@ -2,7 +2,7 @@
 
 ## Problem
 
-At scale 0.03 the new data plane met T1 on its first run. The reference scenario is 33 times larger, and it differs in kind: the most popular service gets 16% of all
+At scale 0.03 the new data plane met T1. The reference scenario is 33 times larger, and it differs in kind: the most popular service gets 16% of all
 connects, and has one host. That is 2,400 connects a second, nearly all from callers that need a handshake, and 320,000 open streams in one process.
 
 All runs use 130 shards on about 115 virtual machines, with 30, 40 and 70 ms between the regions. Times are in ms.
@@ -37,7 +37,7 @@ The slow connects of every run, listed by second, shard and service, fall into t
 | Group | Sign | Cause |
 |---|---|---|
 | One service, all shards | Every 30 to 50 s | A garbage collection in the hottest host. Marking 600 MB takes 0.2 to 0.7 s, and the backlog can last 3 s. |
-| One shard, all services | The generator of that shard lags by 50 to 180 ms | A garbage collection in a process that simulates about 9,000 devices and 100 routers. Real devices do not share one. |
+| One shard, all services | The generator of that shard lags by 50 to 180 ms | A garbage collection in a process that simulates about 4,000 devices and 50 routers. Real devices do not share one. |
 | Paths through a dead router | 50 s, 55 s and 60 s | The repair itself. |
 
 The hottest host's process used 2.3 cores with its two routers, and held its lock about 45% of the time: 47 s of 200 for incoming frames, 12 s for timers, and the rest for the application's calls.
