@@ -77,3 +77,19 @@ Trying the other commands on `holdfast dev` found these, all fixed:
 
 Fixed later: `explain` said `0 of 0 terminators are online` for a service whose hosts had withdrawn, while `get terminators` listed them
 as offline. It counted only announced terminators. Not fixed: completion knows commands, flags and kinds but not object names.
+
+## Power loss again, at 00b8847
+
+Seven virtual machines with no added delay: five controllers, one edge router, and the clients. For 110 s, ten HTTPS writers created uniquely named services,
+one loop opened connections through `proxy` and `host`, and one stream echoed random bytes.
+
+The power failed at one controller, at all five, at three and then the only router while they were down, and at all five with their disks capped at 200 IOPS. Each outage lasted 1 to 10 s.
+
+| Answer to the write | Count | Present in a linearizable listing at the end |
+|---|---|---|
+| Acknowledged | 16,624 | 16,624 |
+| `NO_QUORUM`, the slowest in 502 ms | 584 | 0 |
+| `OUTCOME_UNKNOWN` | 3 | 3 |
+| No answer | 504 | 20 |
+
+All 1,585 connects succeeded, also while no controller ran. The slowest took 1.6 s, and so did the longest stall of the stream, whose 23 MB were intact. The router was down for 1 s.
