@@ -30,6 +30,21 @@ the failure detector's deadline follows that estimate. It now forgets past conge
 **Run 4 was my mistake.** With `GOGC=1000` the hottest host's heap grew without a collection, at 85 s probably into memory that its virtual machine had never touched. That cause is
 not confirmed. What the run does show is how little reserve that process has: once behind, it completed only 1,500 to 2,200 connects a second, and needed 40 s to recover.
 
+## The measured runs, at a725734
+
+Seeds 71 to 73 were not used before. Controllers and the hottest host ran with the simulator's defaults, and the other processes with `GOGC=1000`. No connect failed, the simulator repeated none, and no stream was lost.
+One attempt with seed 71 was stopped because its start time left too little for set-up, and one with seed 72 because a machine was lost. Neither was looked at.
+
+| Seed | Verdict | p99.9 before the fire, warm / cold | After the fire | One survivor | After the return | T3 | T4 transit; egress | T5 | T6 | T7, MiB | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| v0.2.0 | | 125 / 151 | 302 / 462 | 392 / 682 | 417 / 733 | 3,000; 4,300 | 810 | 939 | 927 | 1,024 | 102 |
+| 71 | Pass | 131 / 181 | 234 / 440 | 158 / 292 | 320 / 412 | 2,798; 2,668 | 269; 193 | 306 | 679 | 1,215 | 104 |
+| 72 | P5 fails | 136 / 151 | 300 / 468 | 121 / 349 | 315 / 554 | 2,792; 3,126 | 401; 207 | 408 | 701 | 1,245 | 101 |
+| 73 | Void, and P5 fails | 404 / 441 | 312 / 563 | 1,707 / 1,515 | 784 / 1,065 | 2,180; 2,427 | 288; 256 | 450 | 475 | 1,190 | 102 |
+
+The tail after the fire is no shorter than v0.2.0's, although its causes are different. In seed 72 four streams stalled at the second transit router's death.
+[Three causes of such stalls](connect-cost.md) were fixed afterwards. Seed 73 lost a machine, and its hottest host fell behind from 112 s to 117 s.
+@MORE@
 ## What remains in the tail
 
 The slow connects of every run, listed by second, shard and service, fall into three groups.

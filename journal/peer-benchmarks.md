@@ -20,3 +20,16 @@ The nested module stopped building when the parent gained a dependency, until `g
 **The host matters as much.** etcd's single puts were 7,276 a second in the first comparison and 13,512 in a later one, with the same version and flags. Holdfast's gain from 6,672 is therefore
 partly the machine's, and only alternating runs compare. One etcd search fell below 1,500 a second and was cut off; steal time was 49% just afterwards. Since then each run records steal time from `/proc/stat`.
 The later write runs use `--duration 5s`, so that enough pairs fit between such periods. That was chosen after the first runs of 10 s, and it favors Holdfast, so the README shows both.
+
+## Against etcd again, at aa6a9ed
+
+Two idle 8-core virtual machines, `--duration 3s`, seeds 1 to 3, the systems alternating. The machines were too small for the usual 8 cores of the server.
+
+| Per second | Server's cores | Holdfast | etcd |
+|---|---|---|---|
+| Lookups | 3 | 53,052, 33,228, 37,328 | 30,813, 28,681, 27,615 |
+| Single writes | 5 | 5,273, 7,999, 6,063 | 6,430, 6,712, 6,167 |
+| Objects in bulk | 5 | 57,969, 60,205, 62,773 | 64,221, 60,941, 61,847 |
+
+Lookups miss the floor of twice etcd's at this size. The controller's background load is the same on 3 cores as on 8, which may explain it; no profile was taken.
+Bulk writes are 9.4 times etcd's single writes, and level with its own batches.

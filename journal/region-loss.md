@@ -59,3 +59,9 @@ because an idle device first learns of it when it sends early data to its dead i
 In seed 53, every connect over 520 ms before the return began between 10 ms before the loss and 750 ms after it, and ended 0.8 to 1.5 s after it. Each had sent early data,
 moved to the fallback router, and waited until the controllers called the host's routers offline, which takes 1.25 s of silence. Later ones take about 350 ms.
 Giving up sooner would report `OUTCOME_UNKNOWN` for hosts that are only late. Faster detection of a lost region was not tried.
+
+## At scale 5, at 0331d5e
+
+Seed 75, once, on four 8-core virtual machines with simulated delays. No connect failed and no check failed. The simulator repeated 827 of 120,000 warm connects.
+The warm p99.9 was 1,917 ms after the fire and 770 ms after the return, against 1,174 ms after the fire for v0.2.0 on one 32-core machine.
+The run is void, because the load generator lagged by 36 ms at p99.
