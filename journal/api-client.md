@@ -27,3 +27,12 @@ log carry an index, so the client treats those alone as final. Handlers remove t
 
 **Across processes.** Each CLI command is a new client. With memory alone, repeating `apply --request-id` would turn exit code 4
 into 3, so unsettled IDs are stored with the highest index.
+
+## Two ways to pass the promised second
+
+`random-faults.yaml` found both.
+
+- **A controller that died 250 ms into a write** held its client for 1,025 ms, because the 750 ms of silence counted from its last answered probe.
+  A write now also ends at 875 ms if its controller fell silent before a refusal was due. The same seed then passed, with 951 ms.
+- **Seed 81 still fails,** with 8 requests of up to 1.2 s. One member had a full disk, so the leader could confirm its majority but not commit. The answer was `STALE_REPLICA`,
+  and it seems that two controllers each waited before giving it. Not trying the second would fail writes that a healthy cluster with one lagging member can serve, so this is not fixed.

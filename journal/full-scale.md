@@ -44,7 +44,18 @@ One attempt with seed 71 was stopped because its start time left too little for 
 
 The tail after the fire is no shorter than v0.2.0's, although its causes are different. In seed 72 four streams stalled at the second transit router's death.
 [Three causes of such stalls](connect-cost.md) were fixed afterwards. Seed 73 lost a machine, and its hottest host fell behind from 112 s to 117 s.
-@MORE@
+
+## Forced recovery, at 0331d5e
+
+`region-fire-recover.yaml`, seed 74, once. The first write came after 1,703 ms and the first login after 415 ms, and no stream was lost. **The run failed P5.**
+
+- 2,334 connects that started in the 8 s after the recovery failed, most with `OUTCOME_UNKNOWN`, and connects to all services were slow for 25 s. Every router reconnected, revalidated
+  everything it held and had its hosts bind again, and about 1,900 binds were refused with `OVERLOADED`. My guess is that egresses then held opens whose index predates the recovery
+  until a controller had checked them, behind that queue. It is not confirmed, and not fixed.
+- At 38 s and 154 s a few services stalled for up to 8 s. They seem to share one machine. The cause was not traced.
+
+`hot-service.yaml`, seed 76, on four 8-core machines: no connect failed, but streams stalled for up to 3 s after the silent router, and the generator's lag of 14 ms voids the run.
+
 ## What remains in the tail
 
 The slow connects of every run, listed by second, shard and service, fall into three groups.
