@@ -85,3 +85,34 @@ None of the others' 26,400 operations failed. Latencies are p99 in ms, before > 
 | `unread-download` | 7 > 150, 6 > 194, 7 > 438 | 13 > 290, 12 > 374, 11 > 524 | 239, 241, 245 | 0 |
 
 Failures and memory meet the target, and latency misses it. These runs cannot tell queueing in Holdfast from the flood's own use of the 4 cores.
+
+## The region fire at scale 0.1, at 8a31380
+
+`holdfast-sim run scenarios/region-fire.yaml --scale 0.1 --seed N`, alternately, alone on all 32 cores. New ran with `--leak-timeout 0`.
+Every check passed in all six runs, no connect failed and no stream was lost. T2 was 100%. In the new runs the simulator added no retry.
+Windows give the time to the first byte in ms, as p99 / p99.9.
+
+| | Old 41 | Old 42 | Old 43 | New 41 | New 42 | New 43 |
+|---|---|---|---|---|---|---|
+| Wait, s | 12 | 318 | 18 | 3 | 87 | 4 |
+| `before_fire`, warm | 93 / 96 | 95 / 97 | 95 / 97 | 82 / 84 | 86 / 88 | 83 / 85 |
+| `before_fire`, cold | 100 / 103 | 102 / 104 | 102 / 104 | 91 / 95 | 95 / 97 | 91 / 93 |
+| `after_fire`, warm | 132 / 274 | 129 / 279 | 142 / 293 | 85 / 88 | 97 / 106 | 89 / 95 |
+| `after_fire`, cold | 167 / 262 | 165 / 314 | 176 / 316 | 120 / 139 | 133 / 144 | 125 / 142 |
+| `one_survivor`, warm | 182 / 187 | 188 / 191 | 186 / 189 | 90 / 92 | 124 / 133 | 111 / 121 |
+| `one_survivor`, cold | 256 / 261 | 263 / 296 | 260 / 264 | 166 / 209 | 206 / 225 | 185 / 211 |
+| `after_return`, warm | 110 / 179 | 112 / 178 | 115 / 186 | 92 / 94 | 143 / 150 | 131 / 137 |
+| `after_return`, cold | 154 / 240 | 186 / 254 | 184 / 261 | 115 / 162 | 159 / 198 | 157 / 199 |
+| T3, the slower takeover, ms | 2,806 | 2,628 | 2,646 | 1,525 | 1,602 | 1,532 |
+| T4, silent transit, p99 ms | 804 | 822 | 842 | 196 | 217 | 201 |
+| T4, reset egress, p99 ms | | | | 194 | 207 | 198 |
+| T5, slowest of 5 restarts, ms | 189 | 190 | 193 | 383 | 235 | 566 |
+| T6, ms | 502 | 545 | 500 | 512 | 516 | 333 |
+| T7, MiB | 147 | 149 | 145 | 188 | 190 | 192 |
+| T20, cores in `before_fire`, times 10 | | | | 94 | 113 | 91 |
+| CPU s, user and system, set-up included | 2,265 | 2,592 | 2,585 | 2,241 | 2,618 | 2,385 |
+
+T1 to T4 are met in every new run. T5 is slower than in v0.2.0, and missed with seed 43. T20 is missed with seed 42.
+The warm p99 in `after_return` is worse than v0.2.0's with seeds 42 and 43.
+
+An undisturbed repeat of four overlay rows followed the last run. Its limit of 75 s ended it before it printed a figure, so T21 has no undisturbed run.
