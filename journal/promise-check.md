@@ -189,6 +189,7 @@ Each seed ran for 2 to 4 minutes on a shared machine, at a load average of 20 to
 | 131 to 134 | `-partitions` | 133: the absent host. It passed with the fix. |
 | 141, 142, 201, 202 | | none |
 | 111 again, 211, 212, on 3eac55d | `-uncached none`, `-partitions`, `-uncached edge` | none. In seed 111 the greatest heap was 253 MB after four recoveries. |
+| 123 again, with both fixes | `-uncached edge` | none |
 
 One run of seed 1 on ae50611, at a load average of 126, stalled two streams for up to 7 s with no fault active. It was not reproduced, and its cause is not known.
 
