@@ -45,9 +45,9 @@ One attempt with seed 71 was stopped because its start time left too little for 
 The tail after the fire is no shorter than v0.2.0's, although its causes are different. In seed 72 four streams stalled at the second transit router's death.
 [Three causes of such stalls](connect-cost.md) were fixed afterwards. Seed 73 lost a machine, and its hottest host fell behind from 112 s to 117 s.
 
-Seed 72 was run again at 0331d5e, with those fixes. No connect failed, but **P5 failed again,** with 3,660 stalls: the hottest host fell behind at 18 s, before any fault, and twice more.
+Seed 72 was run again at 0331d5e, with those fixes. No connect failed, but **P5 failed again,** with 3,660 stalls: the hottest host fell behind at 18 s, before any fault. At 114 s and 124 s a few other services stalled for up to 6 s, as in the recovery run below.
 p99.9 was 2,327 / 2,387 before the fire, 292 / 551 after it, 2,889 / 3,259 with one survivor and 329 / 647 after the return. T4 was 738 and 228.
-So whether a run passes depends mostly on that one process and the machine under it. In seed 73 the hypervisor withheld about 2 of that machine's 8 cores just before the stall.
+So whether a run passes depends on the busiest hosting processes and the machines under them. In seed 73 the hypervisor withheld about 2 of that machine's 8 cores just before the stall.
 
 ## Forced recovery, at 0331d5e
 
