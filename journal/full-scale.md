@@ -60,6 +60,9 @@ So whether a run passes depends on the busiest hosting processes and the machine
 
 `hot-service.yaml`, seed 76, on four 8-core machines: no connect failed, but streams stalled for up to 3 s after the silent router, and the generator's lag of 14 ms voids the run.
 
+One attempt to lose the east's routers and hosts too at full scale says nothing: the east's devices had not finished their set-up when it began.
+[Scale 5 of `region-loss.yaml`](region-loss.md) is the largest valid run of that kind.
+
 ## What remains in the tail
 
 The slow connects of every run, listed by second, shard and service, fall into three groups.

@@ -65,3 +65,11 @@ Giving up sooner would report `OUTCOME_UNKNOWN` for hosts that are only late. Fa
 Seed 75, once, on four 8-core virtual machines with simulated delays. No connect failed and no check failed. The simulator repeated 827 of 120,000 warm connects.
 The warm p99.9 was 1,917 ms after the fire and 770 ms after the return, against 1,174 ms after the fire for v0.2.0 on one 32-core machine.
 The run is void, because the load generator lagged by 36 ms at p99.
+
+Then three new seeds on one idle 32-core machine. No connect failed and no check failed.
+
+| Seed | Warm p99.9 after the fire, ms | Repeated, of about 68,000 | After the return, ms | Generator's lag, p99 |
+|---|---|---|---|---|
+| 82 | 1,013 | 851 | 480 | 4.0 ms |
+| 83 | 1,097 | 876 | 254 | 2.7 ms |
+| 84 | 710 | 877 | 597 | 12.9 ms, so void |

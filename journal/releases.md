@@ -22,3 +22,16 @@ long, for a reason that was not found. The differences that matter appear only [
 The controllers alone are compared in [the dial path](dial-path.md#against-v010).
 
 A `holdfast dev` directory and an identity file written by v0.1.0 opened under d47e753, with an identical export.
+
+## 0331d5e against v0.1.0
+
+`region-fire.yaml --scale 0.03`, each version with its own simulator. Three 8-core virtual machines ran one seed each, two of them the old version first.
+Every run passed, and no connect failed. The columns are as above, and T3 is the slower of the two takeovers.
+
+| Seed | Warm, v0.1.0 | Warm, new | Cold, v0.1.0 | Cold, new | T3, v0.1.0 | T3, new | T4, v0.1.0 | T4, new |
+|---|---|---|---|---|---|---|---|---|
+| 90 | 154 / 265 | 85 / 92 | 228 / 259 | 124 / 144 | 3,575 | 1,597 | 790 | 206 |
+| 91 | 168 / 284 | 85 / 89 | 244 / 319 | 123 / 149 | 3,528 | 1,458 | 760 | 205 |
+| 93 | 158 / 280 | 84 / 88 | 239 / 329 | 122 / 145 | 3,574 | 1,476 | 784 | 203 |
+
+[The comparison with v0.2.0](v0.3-measurements.md) is at scale 0.1.
