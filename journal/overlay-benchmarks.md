@@ -40,3 +40,16 @@ Median (worst) of 3 runs on 4 processors, with 10000 flows. "never" is a failure
 - `tunnel` ran at 383, 2,229 and 994 Mbit/s with nearly constant CPU time for each GB, so the spread is the machine's.
 - One `proxy` gap was 0.04 s and another 0.46 s. A likely reason, not confirmed, is that one circuit crossed both routers and lost
   only its egress, and the other lost its ingress.
+
+## An earlier run of `tunnel` and `proxy`
+
+`bin/peers overlays --duration 3s --gap-timeout 2s` ([method](../bench/peers/README.md#overlays)), through one relay, with everything on 4 cores of a 32-core AMD EPYC VM
+whose load average was 25 to 55. Each cell is the median of three alternating runs, with the worst in parentheses. The other load makes differences under a third meaningless.
+
+| | One stream, Mbit/s | Connect, ms | Round trip, ms | Open and use 10,000 streams, s | UDP echoes/s, one flow | UDP echoes/s, 10,000 flows | Peak RSS, MiB |
+|---|---|---|---|---|---|---|---|
+| Direct | 10,351 (8,726) | 0.67 (0.71) | 0.12 (0.12) | 1.8 (1.8) | 60,773 (55,953) | 52,308 (48,209) | |
+| `tunnel` | 1,623 (1,406) | 10.3 (10.6) | 1.03 (1.06) | 9.1 (9.7) | 13,045 (9,903) | 6,758 (5,553) | 819 |
+| `proxy` | 1,446 (1,144) | 4.5 (5.7) | 1.05 (1.19) | 7.4 (8.3) | 11,150 (11,115) | 6,726 (6,096) | 605 |
+| Nebula 1.6.1 | 254 (219) | 1.6 (2.0) | 0.77 (0.86) | 4.6 (4.6) | 16,104 (10,395) | 14,314 (8,462) | 76 |
+| Tailscale 1.102.5 | 106 (87) | 9.6 (15.0) | 1.36 (1.89) | 11.2 (12.8) | 7,173 (2,740) | 4,335 (2,632) | 243 |
