@@ -13,6 +13,8 @@ const (
 	loadUnitSize = 1024
 	// Each useful unit pays for loadRatio: a second copy, an acknowledgment, a close and a repair.
 	loadRatio = 4
+	// It also pays for repeating up to lossRatio units that the network has dropped.
+	lossRatio = 2
 	// A process may also spend loadRate a second unasked, and save up loadBurst.
 	loadRate  = 30
 	loadBurst = 300
@@ -23,10 +25,15 @@ type loadRecord struct {
 	// debt is what was spent beyond the credit, as of updatedAt.
 	debt      float64
 	updatedAt clock.Instant
+	// lossAllowance is the load of dropped frames that may still be repeated for free.
+	lossAllowance float64
 }
 
 // credit records that an application or a peer has asked for size bytes of work.
-func (l *loadRecord) credit(size int) { l.debt -= loadRatio * computeLoad(size) }
+func (l *loadRecord) credit(size int) {
+	l.debt -= loadRatio * computeLoad(size)
+	l.lossAllowance += lossRatio * computeLoad(size)
+}
 
 func computeLoad(size int) float64 { return float64(1 + size/loadUnitSize) }
 
@@ -43,10 +50,20 @@ func (p *process) spend(l *loadRecord, size int) {
 	}
 }
 
-// creditLoss pays for one retransmission of a frame that the network has dropped. A hop does not know its sender.
-func (w *world) creditLoss(size int) {
-	for _, d := range w.devices {
-		d.load.debt -= computeLoad(size)
+// segmentTag is the end of a frame, which is the same on every hop of an encrypted segment.
+type segmentTag [8]byte
+
+func readSegmentTag(payload []byte) (tag segmentTag) {
+	copy(tag[:], payload[max(0, len(payload)-len(tag)):])
+	return tag
+}
+
+// creditLoss pays the sender of a dropped frame for one retransmission, within its lossAllowance.
+func (w *world) creditLoss(payload []byte) {
+	if sender := w.segmentSenders[readSegmentTag(payload)]; sender != nil {
+		credit := min(computeLoad(len(payload)), sender.load.lossAllowance)
+		sender.load.lossAllowance -= credit
+		sender.load.debt -= credit
 	}
 }
 
@@ -59,6 +76,7 @@ func (d *device) observeArrival(received *frame) {
 
 func (d *device) countFrame(sent *frame) {
 	d.spend(&d.load, len(sent.payload))
+	d.segmentSenders[readSegmentTag(sent.payload)] = d
 	var header protocol.ChannelHeader
 	if _, err := header.Parse(sent.payload); sent.kind == protocol.FrameChannel && err == nil && header.IsOpen && !header.IsRepeat {
 		d.counts["requested circuits"]++

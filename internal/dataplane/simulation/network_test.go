@@ -159,7 +159,7 @@ func (c *connection) queue(sent frame) {
 	isDroppable := sent.kind == protocol.FrameChannel || sent.kind == protocol.FrameRouted
 	switch {
 	case isDroppable && c.condition.lossRate > 0 && c.owner.random.Float64() < c.condition.lossRate:
-		c.owner.creditLoss(len(sent.payload))
+		c.owner.creditLoss(sent.payload)
 	case sent.flags&protocol.FlagBackground != 0:
 		c.background = append(c.background, sent)
 		c.owner.events.ScheduleBy(&c.backgroundTimer, c.owner.now.Add(protocol.MaxBackgroundDelay))

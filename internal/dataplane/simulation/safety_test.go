@@ -48,8 +48,6 @@ const (
 	revocationBound        = 10 * time.Second
 	// accessCheckBound is how long an egress may pass the frames of an access that is new to it.
 	accessCheckBound = 3 * time.Second
-	// takeoverBound allows for a timeout that earlier partitions have doubled four times.
-	takeoverBound = 12 * time.Second
 )
 
 // circuitRecord is a circuit as its frames show it.
@@ -94,13 +92,15 @@ type routerRecords struct {
 	reachableSince map[*controller]clock.Instant
 	// ownerReachableAt is when the owner was last reachable, or no controller was.
 	ownerReachableAt clock.Instant
-	load             loadRecord
+	// interruptedAt holds each time at which a controller stopped being reachable.
+	interruptedAt map[*controller][]clock.Instant
+	load          loadRecord
 }
 
 func newRouterRecords() routerRecords {
 	return routerRecords{
 		circuits: map[uint64]*circuitRecord{}, accesses: map[accessKey]*circuitRecord{}, opened: map[ids.Circuit]bool{},
-		reachableSince: map[*controller]clock.Instant{},
+		reachableSince: map[*controller]clock.Instant{}, interruptedAt: map[*controller][]clock.Instant{},
 	}
 }
 
@@ -212,6 +212,9 @@ func (r *router) checkPeriodically() {
 	isOwnerReachable, hasSettledController := false, false
 	for _, c := range r.controllers {
 		if c.isRemoved || !r.isConnected(c.process) {
+			if records.reachableSince[c] != 0 {
+				records.interruptedAt[c] = append(records.interruptedAt[c], r.now)
+			}
 			delete(records.reachableSince, c)
 			continue
 		}
@@ -227,7 +230,7 @@ func (r *router) checkPeriodically() {
 	}
 	if isOwnerReachable || !hasSettledController || len(records.circuits) == 0 {
 		records.ownerReachableAt = r.now
-	} else if elapsed := r.now.Sub(records.ownerReachableAt); elapsed > takeoverBound {
+	} else if elapsed := r.now.Sub(records.ownerReachableAt); elapsed > r.computeTakeoverBound() {
 		r.fail(invariantTakeover, "%s has left its circuits with the unreachable controller_id=%d for %s", r.name, records.owner, elapsed)
 	}
 	for _, circuit := range records.circuits {
@@ -235,6 +238,18 @@ func (r *router) checkPeriodically() {
 			r.checkRevocations(circuit, "holds a circuit")
 		}
 	}
+}
+
+// computeTakeoverBound returns 3 s, or more if earlier interruptions of the owner have doubled its timeout.
+func (r *router) computeTakeoverBound() time.Duration {
+	const (
+		usualBound       = 3 * time.Second
+		probeDelay       = 1250 * time.Millisecond
+		probeTimeout     = 650 * time.Millisecond
+		maxDoublingCount = 4
+	)
+	earlierCount := max(0, len(r.records.interruptedAt[r.controllers[r.records.owner-1]])-1)
+	return max(usualBound, probeDelay+probeTimeout<<min(earlierCount, maxDoublingCount))
 }
 
 // checkOwner requires that the epoch never falls, and that each has one owner.

@@ -63,6 +63,8 @@ type world struct {
 	// issuers holds the controller whose ticket opened each circuit.
 	issuers   []ids.Controller
 	transfers []*transfer
+	// segmentSenders holds the device that sent each segment.
+	segmentSenders map[segmentTag]*device
 
 	// isHealthy says that nothing fails, expectsDials that no dial may, and stallBound, unless it
 	// is 0, that no stream may and how long a write may stay unread.
@@ -90,7 +92,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		now: clock.Instant(time.Second), random: rand.New(rand.NewPCG(seed, seed)), credentials: sharedCredentials, readBuffer: make([]byte, 32<<10),
 		limit: lease.DefaultLimit, regionLatency: 20 * time.Millisecond,
 		conditions: map[direction]*condition{}, revocations: map[permission]*revocation{}, settledAt: map[*device]clock.Instant{},
-		routerLosers: map[*device]bool{}, listeners: map[ids.Binding]*device{}, counts: map[string]int{},
+		routerLosers: map[*device]bool{}, listeners: map[ids.Binding]*device{}, segmentSenders: map[segmentTag]*device{}, counts: map[string]int{},
 	}
 	for id := 1; id <= controllerCount; id++ {
 		w.addController(id)
