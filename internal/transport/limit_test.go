@@ -139,14 +139,14 @@ func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 		maxDelay            time.Duration
 	}{
 		{2e6, 20 * time.Millisecond, 1, 100, false, 25 * time.Millisecond},
-		{2e6, 20 * time.Millisecond, 3, 100, false, 50 * time.Millisecond},
-		{2e6, 20 * time.Millisecond, 1, 1, true, 60 * time.Millisecond},
+		{2e6, 20 * time.Millisecond, 3, 100, false, 45 * time.Millisecond},
+		{2e6, 20 * time.Millisecond, 1, 1, true, 30 * time.Millisecond},
 		{20e6, 2 * time.Millisecond, 1, 64, false, 15 * time.Millisecond},
 		{20e6, 20 * time.Millisecond, 3, 64, false, 15 * time.Millisecond},
-		{20e6, 20 * time.Millisecond, 1, 64, true, 60 * time.Millisecond},
+		{20e6, 20 * time.Millisecond, 1, 64, true, 30 * time.Millisecond},
 		{50e6, 70 * time.Millisecond, 1, 1, false, 20 * time.Millisecond},
-		{7e6, 40 * time.Millisecond, 1, 64, true, 60 * time.Millisecond},
-		{10e6, 20 * time.Millisecond, 3, 64, true, 60 * time.Millisecond},
+		{7e6, 40 * time.Millisecond, 1, 64, true, 30 * time.Millisecond},
+		{10e6, 20 * time.Millisecond, 3, 64, true, 30 * time.Millisecond},
 		{1e6, 600 * time.Millisecond, 1, 4, false, 150 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
@@ -165,9 +165,9 @@ func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 				duration := max(4*time.Second, 20*testCase.roundTrip)
 				// Packet headers take 3.5% of the line, and the other direction's acknowledgments up to 5%.
 				// The rest is a margin for the order in which goroutines run.
-				minShare := 0.88
+				minShare := 0.9
 				if testCase.isBidirectional {
-					minShare = 0.72
+					minShare = 0.8
 				}
 				load.check(2*duration, duration, minShare*testCase.bitsPerSecond, testCase.maxDelay)
 			})
@@ -194,11 +194,11 @@ func TestLimitFollowsTheLine(t *testing.T) {
 
 // Wi-Fi and a busy processor delay packets without any queue that the hop could shorten.
 func TestStallsAreNotAQueue(t *testing.T) {
-	checkStalls(t, 100*time.Millisecond, 25*time.Millisecond)
-	checkStalls(t, 5*time.Millisecond, 40*time.Millisecond)
+	checkStalls(t, 100*time.Millisecond, 25*time.Millisecond, 16e6, 100*time.Millisecond)
+	checkStalls(t, 5*time.Millisecond, 40*time.Millisecond, 12e6, 500*time.Millisecond)
 }
 
-func checkStalls(t *testing.T, meanRunTime, meanStallTime time.Duration) {
+func checkStalls(t *testing.T, meanRunTime, meanStallTime time.Duration, minGoodput float64, maxDelay time.Duration) {
 	runVirtual(t, func(t *testing.T) {
 		stalling := newLine(20e6, 20*time.Millisecond)
 		for index, direction := range []*bottleneck{&stalling.forward, &stalling.reverse} {
@@ -211,7 +211,7 @@ func checkStalls(t *testing.T, meanRunTime, meanStallTime time.Duration) {
 		near, _ := load.addHop()
 		load.saturate(near, 4)
 		load.sendSparse(near)
-		load.check(4*time.Second, 10*time.Second, 12e6, 500*time.Millisecond)
+		load.check(4*time.Second, 10*time.Second, minGoodput, maxDelay)
 	})
 }
 
@@ -248,11 +248,11 @@ func TestSenderHearsFromPeerOnAThinLine(t *testing.T) {
 		load.sendSparse(near)
 		for range 300 {
 			time.Sleep(100 * time.Millisecond)
-			if silence := clock.ReadProcessClock().Sub(near.LastReceived()); silence > time.Second {
+			if silence := clock.ReadProcessClock().Sub(near.LastReceived()); silence > 700*time.Millisecond {
 				t.Fatalf("the sender heard nothing for %s", silence)
 			}
 		}
-		load.check(0, 30*time.Second, 48e3, time.Second)
+		load.check(0, 30*time.Second, 54e3, time.Second)
 	})
 }
 
