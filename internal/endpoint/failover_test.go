@@ -75,12 +75,12 @@ func TestGapWhenRouteDiesSilently(t *testing.T) {
 	forEachDirection(t, func(t *testing.T, sending direction) {
 		for _, messageSize := range []int{64, 100 << 10} {
 			var longestGap time.Duration
-			for phase := range 10 {
+			for phase := range 40 {
 				n := newNetwork(t, 1, Config{})
 				sender, receiver := n.connectPair(sending, DialOptions{})
 				writer := (&application{keepsOpen: true}).start(n, sender)
 				reader := n.startReader(receiver)
-				n.schedule(time.Second+time.Duration(phase)*12*time.Millisecond, func() {
+				n.schedule(time.Second+time.Duration(phase)*3*time.Millisecond, func() {
 					n.setRouteDown(protocol.RouteFirst, true)
 					reader.longestGap = 0
 				})
