@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 const (
@@ -73,6 +74,13 @@ func (f *File) Discard() {
 	_ = os.Remove(f.Name())
 }
 
+// IsTemporary reports whether path has the name of an unfinished replacement of destination.
+func IsTemporary(path, destination string) bool {
+	return strings.HasPrefix(filepath.Base(path), formatTemporaryPrefix(destination))
+}
+
+func formatTemporaryPrefix(destination string) string { return "." + filepath.Base(destination) + "." }
+
 func writeLike(path, modelPath string, content []byte, mode fs.FileMode) error {
 	file, err := createLike(path, modelPath, mode)
 	if err != nil {
@@ -93,7 +101,7 @@ func createLike(path, modelPath string, mode fs.FileMode) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("write %s: %w", path, err)
 	}
-	temporary, err := os.CreateTemp(filepath.Dir(destination), "."+filepath.Base(destination)+".*")
+	temporary, err := os.CreateTemp(filepath.Dir(destination), formatTemporaryPrefix(destination)+"*")
 	if err != nil {
 		return nil, fmt.Errorf("write %s: %w", path, err)
 	}

@@ -47,8 +47,9 @@ func (c *Cluster) Save(outputDirectory string) (Files, error) {
 	writers.Go(func() error { return atomicfile.Write(files.CAFile, pki.EncodeRoots(c.Admin.Roots), atomicfile.Public) })
 	writers.Go(func() error { return c.Admin.Save(files.AdminIdentity) })
 	for index, member := range c.members {
-		writers.Go(func() (err error) {
-			if files.Controllers[index], err = saveMember(outputDirectory, member, c.Controllers[index]); err != nil {
+		files.Controllers[index] = locateFiles(outputDirectory, member)
+		writers.Go(func() error {
+			if err := saveMember(files.Controllers[index], member, c.Controllers[index]); err != nil {
 				return err
 			}
 			return c.WriteGenesis(nil, files.Controllers[index].DataDirectory, index)
@@ -60,8 +61,12 @@ func (c *Cluster) Save(outputDirectory string) (Files, error) {
 func requireAbsent(paths ...string) error {
 	for _, path := range paths {
 		if _, err := os.Lstat(path); err == nil {
-			return apierror.New(apierror.Conflict, "%s already exists and will not be overwritten", path)
+			return newExistsError(path)
 		}
 	}
 	return nil
+}
+
+func newExistsError(path string) error {
+	return apierror.New(apierror.Conflict, "%s already exists and will not be overwritten", path)
 }

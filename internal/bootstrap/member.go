@@ -35,14 +35,22 @@ type ControllerFiles struct {
 	DataDirectory   string
 }
 
-func issueMember(root *pki.Root, id uint32, member Member, now time.Time) (*pki.Credentials, *apiv1.Controller, error) {
-	host, _, err := net.SplitHostPort(member.Address)
+func (m Member) validate() error {
+	host, _, err := net.SplitHostPort(m.Address)
 	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
-		return nil, nil, apierror.New(apierror.InvalidArgument, "controller %q has address %q, expected a reachable HOST:PORT", member.Name, member.Address)
+		return apierror.New(apierror.InvalidArgument, "controller %q has address %q, expected a reachable HOST:PORT", m.Name, m.Address)
 	}
-	if !filepath.IsLocal(member.Name) || filepath.Base(member.Name) != member.Name {
-		return nil, nil, apierror.New(apierror.InvalidArgument, "controller name %q is not a valid directory name", member.Name)
+	if !filepath.IsLocal(m.Name) || filepath.Base(m.Name) != m.Name {
+		return apierror.New(apierror.InvalidArgument, "controller name %q is not a valid directory name", m.Name)
 	}
+	return nil
+}
+
+func issueMember(root *pki.Root, id uint32, member Member, now time.Time) (*pki.Credentials, *apiv1.Controller, error) {
+	if err := member.validate(); err != nil {
+		return nil, nil, err
+	}
+	host, _, _ := net.SplitHostPort(member.Address)
 	credentials, err := root.IssueController(id, member.Name, []string{host}, now)
 	if err != nil {
 		return nil, nil, err
@@ -68,21 +76,22 @@ func (m Member) Config() nodeconfig.Controller {
 	return nodeconfig.Controller{Node: node}
 }
 
-// saveMember creates outputDirectory/NAME, which must not exist.
-func saveMember(outputDirectory string, member Member, credentials *pki.Credentials) (ControllerFiles, error) {
+// locateFiles returns the paths under outputDirectory/NAME.
+func locateFiles(outputDirectory string, member Member) ControllerFiles {
 	directory, config := filepath.Join(outputDirectory, member.Name), member.Config()
-	files := ControllerFiles{
+	return ControllerFiles{
 		Directory: directory, ConfigFile: filepath.Join(directory, "controller.yaml"),
 		CredentialsFile: filepath.Join(directory, config.CredentialsFile), DataDirectory: filepath.Join(directory, config.DataDirectory),
 	}
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
-		return files, err
-	}
-	if err := os.Mkdir(directory, 0o700); err != nil {
-		return files, err
+}
+
+// saveMember writes the credentials and then the config file. It replaces both.
+func saveMember(files ControllerFiles, member Member, credentials *pki.Credentials) error {
+	if err := os.MkdirAll(files.Directory, 0o700); err != nil {
+		return err
 	}
 	if err := credentials.Save(files.CredentialsFile); err != nil {
-		return files, err
+		return err
 	}
-	return files, config.Save(files.ConfigFile)
+	return member.Config().Save(files.ConfigFile)
 }

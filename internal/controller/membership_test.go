@@ -1,0 +1,92 @@
+package controller_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
+)
+
+// addSecondController repeats the command after a transient error, as an operator would.
+func (c *testCluster) addSecondController(outputDirectory string) bootstrap.ControllerFiles {
+	return testcluster.RetryTransient(c, func(ctx context.Context) (bootstrap.ControllerFiles, error) {
+		return bootstrap.AddController(ctx, c.Admin, c.Files.RootKeyFile, c.DescribeMember(1), outputDirectory)
+	})
+}
+
+func saveCredentials(t *testing.T, root *pki.Root, name, directory string) {
+	t.Helper()
+	credentials := must(root.IssueController(2, name, []string{"earlier.example"}, time.Now()))
+	if err := credentials.Save(filepath.Join(directory, "credentials.pem")); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func createFile(t *testing.T, directory, name string) {
+	t.Helper()
+	if err := os.WriteFile(filepath.Join(directory, name), []byte("content"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestInterruptedAddCanBeRepeated(t *testing.T) {
+	for name, interrupt := range map[string]func(t *testing.T, c *testCluster, directory string){
+		"while it writes the credentials": func(t *testing.T, _ *testCluster, directory string) {
+			createFile(t, directory, ".credentials.pem.123")
+		},
+		"before the commit": func(t *testing.T, c *testCluster, directory string) {
+			saveCredentials(t, c.Plan.Root, "c2", directory)
+			createFile(t, directory, "controller.yaml")
+		},
+		"after the commit": func(_ *testing.T, c *testCluster, directory string) {
+			c.addSecondController(filepath.Dir(directory))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, outputDirectory := startCluster(t, 1), t.TempDir()
+			directory := filepath.Join(outputDirectory, "c2")
+			if err := os.Mkdir(directory, 0o700); err != nil {
+				t.Fatal(err)
+			}
+			interrupt(t, c, directory)
+			c.Files.Controllers = append(c.Files.Controllers, c.addSecondController(outputDirectory))
+			c.Controllers = append(c.Controllers, nil)
+			c.StartControllers()
+			c.WaitUntil("the new member votes", func() bool {
+				members := c.Controllers[0].Status().Members
+				return len(members) == 2 && members[1].Voter
+			})
+		})
+	}
+}
+
+func TestAddOverwritesNoOtherFile(t *testing.T) {
+	c := startCluster(t, 1)
+	for name, fillDirectory := range map[string]func(directory string){
+		"data":                func(directory string) { saveCredentials(t, c.Plan.Root, "c2", directory); createFile(t, directory, "data") },
+		"another controller":  func(directory string) { saveCredentials(t, c.Plan.Root, "c9", directory) },
+		"another cluster":     func(directory string) { saveCredentials(t, must(pki.NewRoot(time.Now())), "c2", directory) },
+		"invalid credentials": func(directory string) { createFile(t, directory, "credentials.pem") },
+		"only a config file":  func(directory string) { createFile(t, directory, "controller.yaml") },
+	} {
+		directory := filepath.Join(t.TempDir(), "c2")
+		if err := os.Mkdir(directory, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		fillDirectory(directory)
+		firstFile := filepath.Join(directory, must(os.ReadDir(directory))[0].Name())
+		expected := must(os.ReadFile(firstFile))
+		_, err := bootstrap.AddController(t.Context(), c.Admin, c.Files.RootKeyFile, c.DescribeMember(1), filepath.Dir(directory))
+		requireCode(t, name, err, apierror.Conflict)
+		if !bytes.Equal(must(os.ReadFile(firstFile)), expected) {
+			t.Errorf("%s: %s was overwritten", name, firstFile)
+		}
+	}
+}
