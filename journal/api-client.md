@@ -34,5 +34,25 @@ into 3, so unsettled IDs are stored with the highest index.
 
 - **A controller that died 250 ms into a write** held its client for 1,025 ms, because the 750 ms of silence counted from its last answered probe.
   A write now also ends at 875 ms if its controller fell silent before a refusal was due. The same seed then passed, with 951 ms.
-- **Seed 81 still fails,** with 8 requests of up to 1.2 s. One member had a full disk, so the leader could confirm its majority but not commit. The answer was `STALE_REPLICA`,
-  and it seems that two controllers each waited before giving it. Not trying the second would fail writes that a healthy cluster with one lagging member can serve, so this is not fixed.
+- **Seed 81 failed,** with 8 to 12 requests of up to 1.25 s. The first guess was that two controllers each waited before they answered `STALE_REPLICA`. The history showed two other causes.
+
+## Seed 81
+
+From 39.7 s the majority was c1, c3 and c4, whose disk was full. c3 died at 43.5 s, and c4 was paused at 43.9 s.
+
+**A full disk answers heartbeats.** ReadIndex rounds therefore succeeded while nothing could commit. Writes waited for up to 4 s and would have waited 15 s,
+and reads at c4 waited 3 s for an index that it could not apply. The checker counts a full disk as a possible voter, so it saw only the tail of that wait.
+
+| Option | Verdict |
+|---|---|
+| A member with a failed disk ignores ReadIndex | One line, but leases then end. Three disks that fill together would stop logins after 10 minutes. |
+| End every write once a majority's disks are stalled for 2 s | Fails a large write on a slow disk that would have completed. |
+| Refuse new writes then, but end one in flight only after a disk has returned an error | Chosen. It needs one more flag in the peers' status. |
+
+**The client counted from the wrong moment.** c4 fell silent 390 ms after quorum was lost, before its own refusal was due, and the client then waited 750 ms more.
+`computeSilenceLimit` and `isFailoverOverdue` covered this only for a request that had begun when quorum was lost. No timeout of silence can cover an older one:
+it would have to be under 350 ms. So the answer to a probe now carries the age of the controller's last proof of quorum, and both rules became one deadline, 875 ms after that proof.
+A second controller that has quorum extends it, where the old limit ended the write regardless.
+
+On paper the deadline alone fails healthy writes when both the client and the controllers are 250 ms apart: a proof is then up to 650 ms old, and its report 225 ms more.
+So it does not apply while the only controller that was asked is heard. Probes overlap, every 75 to 100 ms, so that "heard" means 200 ms at any round trip.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ type fakeController struct {
 	silent atomic.Bool
 	// withholdsProbes leaves every probe unanswered.
 	withholdsProbes atomic.Bool
+	// quorumLostAt is nil while probes report quorum.
+	quorumLostAt atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	answer     func() (index uint64, err error)
@@ -120,7 +123,10 @@ func startFakes(t *testing.T, count int) ([]*fakeController, string) {
 		listener, mux := must(net.Listen("tcp", "127.0.0.1:0")), http.NewServeMux()
 		fake := &fakeController{address: listener.Addr().String(), server: &http.Server{Handler: mux}}
 		fake.setResult(1, nil)
-		mux.HandleFunc("/healthz", func(_ http.ResponseWriter, request *http.Request) {
+		mux.HandleFunc("/healthz", func(writer http.ResponseWriter, request *http.Request) {
+			if lostAt := fake.quorumLostAt.Load(); lostAt != nil {
+				writer.Header().Set(apicodec.QuorumAgeHeader, strconv.FormatInt(time.Since(*lostAt).Milliseconds(), 10))
+			}
 			if fake.withholdsProbes.Load() {
 				<-request.Context().Done()
 			}
@@ -242,6 +248,7 @@ func TestLinearizableReadThatLosesItsControllerHasADeadline(t *testing.T) {
 			fakes, identityFile := startFakes(t, 2)
 			var killFirst sync.Once
 			for _, fake := range fakes {
+				fake.quorumLostAt.Store(new(time.Now()))
 				// No controller ever answers, so only the client's deadline ends the read.
 				fake.setAnswer(func() (uint64, error) {
 					killFirst.Do(func() { kill(fake) })
@@ -263,7 +270,7 @@ func TestLinearizableReadThatLosesItsControllerHasADeadline(t *testing.T) {
 func TestSlowLinearizableReadIsNotAbandoned(t *testing.T) {
 	fakes, identityFile := startFakes(t, 1)
 	fakes[0].setAnswer(func() (uint64, error) {
-		time.Sleep(2 * selectReadPolicy(true).failoverLimit)
+		time.Sleep(2 * quorumTimeout)
 		return 1, nil
 	})
 	if _, err := openClient(t, identityFile).List(t.Context(), &apiv1.ListRequest{Linearizable: true}); err != nil {
@@ -274,7 +281,7 @@ func TestSlowLinearizableReadIsNotAbandoned(t *testing.T) {
 func TestSlowControllerIsNotAbandoned(t *testing.T) {
 	fakes, identityFile := startFakes(t, 1)
 	fakes[0].setAnswer(func() (uint64, error) {
-		time.Sleep(2 * writePolicy.silenceLimit)
+		time.Sleep(2 * quorumTimeout)
 		return 1, nil
 	})
 	requireWriteCode(t, openClient(t, identityFile), "large", 0)

@@ -9,11 +9,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
@@ -42,6 +45,10 @@ type endpoint struct {
 	// lastReceived and lastCommitted are clock.ReadProcessClock readings, or 0.
 	lastReceived, lastCommitted atomic.Int64
 	probes                      singleflight.Group
+	// quorumProbes paces the probes of all silenceMonitor.probeQuorum calls.
+	quorumProbes rate.Sometimes
+	// lastAnswer is nil until a probe has been answered.
+	lastAnswer atomic.Pointer[probeAnswer]
 	// roundTrip is the least time.Duration of a handshake or probe on the current connection, or 0.
 	roundTrip atomic.Int64
 	// connected is closed and replaced by each completed handshake.
@@ -54,9 +61,15 @@ type endpoint struct {
 	console apiv1connect.ConsoleServiceClient
 }
 
+type probeAnswer struct {
+	sentAt, receivedAt clock.Instant
+	// quorumAge is the value of apicodec.QuorumAgeHeader.
+	quorumAge time.Duration
+}
+
 // newEndpoint connects on first use, and disconnects when lifetime ends.
 func newEndpoint(lifetime context.Context, options Options, address string, config *tls.Config) *endpoint {
-	e := &endpoint{address: address, lifetime: lifetime}
+	e := &endpoint{address: address, lifetime: lifetime, quorumProbes: rate.Sometimes{Interval: quorumProbeInterval}}
 	e.connected.Store(new(make(chan struct{})))
 	e.transport = &http.Transport{
 		Protocols:          new(http.Protocols),
@@ -105,6 +118,12 @@ func (e *endpoint) waitForAnswer() error {
 
 func (e *endpoint) isResponsive() bool { return isRecent(&e.lastReceived) }
 
+// isHeard reports whether a byte arrived in the last hedgeSilence.
+func (e *endpoint) isHeard(now clock.Instant) bool {
+	receivedAt := clock.Instant(e.lastReceived.Load())
+	return receivedAt != 0 && now.Sub(receivedAt) < hedgeSilence
+}
+
 // canSkipProbe lets a write skip the probe only just after a commit. A write that
 // races with the controller's death is then one in flight as quorum is lost, and
 // every write of an outage gets NO_QUORUM.
@@ -117,78 +136,52 @@ func isRecent(reading *atomic.Int64) bool {
 	return last != 0 && clock.ReadProcessClock().Sub(last) < responsiveWindow
 }
 
-// startProbe sends a request that has no effect, unless one is in flight. Any
-// HTTP status counts as an answer.
+// startProbe calls sendProbe, unless an earlier call of startProbe is still doing so.
 func (e *endpoint) startProbe() <-chan singleflight.Result {
-	return e.probes.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithCancelCause(e.lifetime)
-		defer cancel(nil)
-		// A dial has its own timeouts, so this one starts when there is a connection.
-		timeout := time.AfterFunc(math.MaxInt64, func() { cancel(context.DeadlineExceeded) })
-		defer timeout.Stop()
-		var sentAt atomic.Int64
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
-			sentAt.Store(int64(clock.ReadProcessClock()))
-			timeout.Reset(e.scaleTimeout(connectionTimeout))
-		}})
-		err := e.requestHealth(ctx)
-		if _, dialFailed := errors.AsType[dialError](err); err != nil && !dialFailed && ctx.Err() == nil {
-			// The connection may predate a restart of the controller.
-			err = e.requestHealth(ctx)
-		}
-		if err != nil {
-			e.lastReceived.Store(0)
-			e.transport.CloseIdleConnections()
-		} else {
-			e.roundTrip.Store(min(e.roundTrip.Load(), int64(clock.ReadProcessClock())-sentAt.Load()))
-		}
-		return nil, err
-	})
+	return e.probes.DoChan("", func() (any, error) { return nil, e.sendProbe() })
 }
 
-func (e *endpoint) requestHealth(ctx context.Context) error {
+// sendProbe sends a request that has no effect. Any HTTP status counts as an answer.
+func (e *endpoint) sendProbe() error {
+	ctx, cancel := context.WithCancelCause(e.lifetime)
+	defer cancel(nil)
+	// A dial has its own timeouts, so this one starts when there is a connection.
+	timeout := time.AfterFunc(math.MaxInt64, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	var sentAt atomic.Int64
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		sentAt.Store(int64(clock.ReadProcessClock()))
+		timeout.Reset(e.scaleTimeout(connectionTimeout))
+	}})
+	quorumAge, err := e.requestHealth(ctx)
+	if _, dialFailed := errors.AsType[dialError](err); err != nil && !dialFailed && ctx.Err() == nil {
+		// The connection may predate a restart of the controller.
+		quorumAge, err = e.requestHealth(ctx)
+	}
+	if err != nil {
+		e.lastReceived.Store(0)
+		e.transport.CloseIdleConnections()
+		return err
+	}
+	answer := &probeAnswer{sentAt: clock.Instant(sentAt.Load()), receivedAt: clock.ReadProcessClock(), quorumAge: quorumAge}
+	e.lastAnswer.Store(answer)
+	e.roundTrip.Store(min(e.roundTrip.Load(), int64(answer.receivedAt.Sub(answer.sentAt))))
+	return nil
+}
+
+// requestHealth returns the value of apicodec.QuorumAgeHeader, or 0 if there is none.
+func (e *endpoint) requestHealth(ctx context.Context) (quorumAge time.Duration, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+e.address+"/healthz", nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	response, err := e.transport.RoundTrip(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	ageMs, _ := strconv.ParseUint(response.Header.Get(apicodec.QuorumAgeHeader), 10, 32)
 	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, 4096))
-	return errors.Join(err, response.Body.Close())
-}
-
-// silenceMonitor tells a slow request from a silent controller, by probing.
-type silenceMonitor struct {
-	endpoint *endpoint
-	// probedAt is when the oldest unanswered probe was sent, or 0.
-	probedAt, measuredAt clock.Instant
-	silence              time.Duration
-}
-
-// measureSilence returns how long the controller has left a probe unanswered.
-// Call it every monitorInterval. A longer gap is a pause of this process, in
-// which no answer could be read, so it does not count in full.
-func (m *silenceMonitor) measureSilence() time.Duration {
-	now := clock.ReadProcessClock()
-	elapsed := min(now.Sub(m.measuredAt), 4*monitorInterval)
-	m.measuredAt = now
-	if m.probedAt != 0 && clock.Instant(m.endpoint.lastReceived.Load()) < m.probedAt {
-		m.silence += elapsed
-		return m.silence
-	}
-	m.probedAt, m.silence = 0, 0
-	if !m.endpoint.isResponsive() {
-		m.probedAt = now
-		m.endpoint.startProbe()
-	}
-	return 0
-}
-
-// isSilent reflects the last call of measureSilence.
-func (m *silenceMonitor) isSilent() bool {
-	return m.silence >= max(hedgeSilence, m.endpoint.getRoundTrip()*3/2)
+	return time.Duration(ageMs) * time.Millisecond, errors.Join(err, response.Body.Close())
 }
 
 type observedNetwork struct {

@@ -16,13 +16,8 @@ import (
 )
 
 const (
-	monitorInterval = 25 * time.Millisecond
-	// hedgeSilence is the silence after which a second controller is asked.
-	hedgeSilence = 200 * time.Millisecond
-	// answerDeadline is the time from the first attempt at which a request without quorum must end, to keep the promised second.
-	answerDeadline = 875 * time.Millisecond
-	// refusalDelay is the time from the first attempt by which a live controller without quorum has refused.
-	refusalDelay = 550 * time.Millisecond
+	// quorumTimeout is how long a request that needs quorum outlives its first attempt or the last proof of quorum, to keep the promised second.
+	quorumTimeout = 875 * time.Millisecond
 	// gatherWindow is how long gatherResponses waits for others after one has answered a probe.
 	gatherWindow = 500 * time.Millisecond
 	// maxPromptRoundTrip is the round trip above which a new client cannot get any answer within the promised second.
@@ -33,31 +28,24 @@ const (
 type retryPolicy struct {
 	// hasEffect means that an unanswered attempt is an OUTCOME_UNKNOWN.
 	hasEffect bool
+	// needsQuorum means that the request ends at failover.deadline.
+	needsQuorum bool
+}
+
+const (
 	// quorumWindow is the time from the first attempt in which NO_QUORUM starts
 	// another. It is short because each one can take most of the 1 s limit.
-	quorumWindow time.Duration
-	// silenceLimit is the silence after which an attempt is abandoned.
-	silenceLimit time.Duration
-	// failoverLimit, if set, is the time from the first attempt at which a request
-	// that has lost a controller ends, because the next may take most of the 1 s limit again.
-	failoverLimit time.Duration
-}
-
-// retryWindow is the time from the first attempt in which other refusals start another.
-const retryWindow = 700 * time.Millisecond
-
-var (
-	readPolicy  = retryPolicy{quorumWindow: 150 * time.Millisecond, silenceLimit: connectionTimeout}
-	writePolicy = retryPolicy{hasEffect: true, quorumWindow: 150 * time.Millisecond, silenceLimit: 750 * time.Millisecond}
+	quorumWindow = 150 * time.Millisecond
+	// retryWindow is the time from the first attempt in which other refusals start another.
+	retryWindow = 700 * time.Millisecond
 )
 
-func selectReadPolicy(linearizable bool) retryPolicy {
-	policy := readPolicy
-	if linearizable {
-		policy.failoverLimit = answerDeadline
-	}
-	return policy
-}
+var (
+	readPolicy  = retryPolicy{}
+	writePolicy = retryPolicy{hasEffect: true, needsQuorum: true}
+)
+
+func selectReadPolicy(linearizable bool) retryPolicy { return retryPolicy{needsQuorum: linearizable} }
 
 // pool is the set of controllers that a client may use.
 type pool struct {
@@ -106,12 +94,15 @@ type failover[Response any] struct {
 
 	results        chan attemptResult[Response]
 	running        []*silenceMonitor
-	firstAttemptAt time.Time
-	// roundTrip is that of the first attempt's endpoint.
-	roundTrip time.Duration
+	attemptCount   int
+	firstAttemptAt clock.Instant
+	// grace lengthens every limit on a path that is too slow for the promised second.
+	grace time.Duration
+	// deadline is quorumTimeout after the first attempt, or after the last proof of quorum at a controller that has the request.
+	deadline clock.Instant
+	// checkedAt is when isOverdue last ran.
+	checkedAt clock.Instant
 	refusal   *apierror.Error
-	// lostConnection means that an attempt ended in a transport failure.
-	lostConnection bool
 }
 
 // callWithFailover sends a request to one responsive controller at a time, until one serves
@@ -142,8 +133,8 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 	for {
 		var candidates <-chan probeResult
 		allSilent := f.checkRunningAttempts()
-		if f.isFailoverOverdue() {
-			return nil, f.abandonFailover()
+		if f.isOverdue(clock.ReadProcessClock()) {
+			return nil, f.abandonAttempts()
 		}
 		if allSilent && f.mayStartAttempt() {
 			if f.first != nil {
@@ -183,11 +174,16 @@ func (f *failover[Response]) run(ctx context.Context) (*Response, error) {
 }
 
 func (f *failover[Response]) startAttempt(ctx context.Context, e *endpoint) {
-	if f.firstAttemptAt.IsZero() {
-		f.firstAttemptAt = time.Now()
-		f.roundTrip = e.getRoundTrip()
+	now := clock.ReadProcessClock()
+	if f.attemptCount++; f.attemptCount == 1 {
+		if roundTrip := e.getRoundTrip(); roundTrip > maxPromptRoundTrip {
+			f.grace = silenceRoundTrips * roundTrip
+		}
+		f.firstAttemptAt = now
+		f.checkedAt = now
+		f.deadline = now.Add(quorumTimeout + f.grace)
 	}
-	monitor := &silenceMonitor{endpoint: e}
+	monitor := &silenceMonitor{endpoint: e, startedAt: now}
 	f.running = append(f.running, monitor)
 	go func() {
 		response, err := f.attempt(ctx, e)
@@ -195,17 +191,15 @@ func (f *failover[Response]) startAttempt(ctx context.Context, e *endpoint) {
 	}()
 }
 
-// checkRunningAttempts abandons those past silenceLimit, and reports whether
-// every other one is past hedgeSilence.
+// checkRunningAttempts reports whether every attempt is silent. It abandons them once one is also past connectionTimeout.
 func (f *failover[Response]) checkRunningAttempts() bool {
 	allSilent, expired := true, false
 	for _, monitor := range f.running {
 		silence := monitor.measureSilence()
 		allSilent = allSilent && monitor.isSilent()
-		expired = expired || silence >= monitor.endpoint.scaleTimeout(f.computeSilenceLimit())
+		expired = expired || silence >= monitor.endpoint.scaleTimeout(connectionTimeout)
 	}
-	// A hedge extends a read, but a write is due within its limit regardless.
-	if expired && (allSilent || f.policy.hasEffect) {
+	if expired && allSilent {
 		for _, monitor := range f.running {
 			f.recordUnanswered(monitor.endpoint, "no response")
 		}
@@ -214,36 +208,36 @@ func (f *failover[Response]) checkRunningAttempts() bool {
 	return allSilent
 }
 
-// computeSilenceLimit ends a write at answerDeadline if its controller fell silent before a refusal was due.
-func (f *failover[Response]) computeSilenceLimit() time.Duration {
-	if f.policy.hasEffect && f.hasElapsed(answerDeadline) {
-		return min(f.policy.silenceLimit, time.Since(f.firstAttemptAt)-refusalDelay)
-	}
-	return f.policy.silenceLimit
-}
-
-// hasElapsed reports whether limit has passed since the first attempt. The limits serve
-// the promised second, so a path that is too slow for it gets time to reach another controller.
+// hasElapsed reports whether limit has passed since the first attempt.
 func (f *failover[Response]) hasElapsed(limit time.Duration) bool {
-	if f.roundTrip > maxPromptRoundTrip {
-		limit += silenceRoundTrips * f.roundTrip
+	return clock.ReadProcessClock().Sub(f.firstAttemptAt) >= limit+f.grace
+}
+
+// isOverdue advances deadline, and reports whether it has passed. It never holds while the
+// only controller that was asked is heard, because that one refuses in time by itself.
+func (f *failover[Response]) isOverdue(now clock.Instant) bool {
+	if !f.policy.needsQuorum || f.attemptCount == 0 {
+		return false
 	}
-	return time.Since(f.firstAttemptAt) >= limit
-}
-
-// isFailoverOverdue never holds for a slow answer from the only controller that was asked.
-func (f *failover[Response]) isFailoverOverdue() bool {
-	return f.policy.failoverLimit != 0 && (f.lostConnection || slices.ContainsFunc(f.running, (*silenceMonitor).isSilent)) &&
-		f.hasElapsed(f.policy.failoverLimit)
-}
-
-func (f *failover[Response]) abandonFailover() error {
+	if now.Sub(f.checkedAt) > maxMonitorGap {
+		// This process was paused, and could neither probe nor read an answer.
+		f.deadline = max(f.deadline, now.Add(hedgeSilence+f.grace))
+	}
+	f.checkedAt = now
 	for _, monitor := range f.running {
-		if monitor.isSilent() {
+		f.deadline = max(f.deadline, monitor.probeQuorum(now).Add(quorumTimeout+f.grace))
+	}
+	awaitsOwnRefusal := f.attemptCount == 1 && len(f.running) == 1 && f.running[0].endpoint.isHeard(now)
+	return now >= f.deadline && !awaitsOwnRefusal
+}
+
+func (f *failover[Response]) abandonAttempts() error {
+	now := clock.ReadProcessClock()
+	for _, monitor := range f.running {
+		if f.policy.hasEffect || !monitor.endpoint.isHeard(now) {
 			f.recordUnanswered(monitor.endpoint, "no response")
 		} else {
-			f.recordRefusal(apierror.New(apierror.NoQuorum, "one controller was lost, and controller %s confirmed no majority within timeout=%s",
-				monitor.endpoint.address, f.policy.failoverLimit))
+			f.recordRefusal(apierror.New(apierror.NoQuorum, "controller %s confirmed no majority within timeout=%s", monitor.endpoint.address, quorumTimeout))
 		}
 	}
 	return f.describeFailure()
@@ -256,7 +250,7 @@ func (f *failover[Response]) mayStartAttempt() bool {
 	case f.refusal == nil || f.refusal.Code == apierror.Unavailable:
 		return true
 	case f.refusal.Code == apierror.NoQuorum || f.refusal.Code == apierror.OutcomeUnknown:
-		return !f.hasElapsed(f.policy.quorumWindow)
+		return !f.hasElapsed(quorumWindow)
 	default:
 		return !f.hasElapsed(retryWindow)
 	}
@@ -280,7 +274,6 @@ func (f *failover[Response]) recordFailure(result attemptResult[Response]) error
 	answer := decodeAnswer(result.err)
 	switch {
 	case answer == nil:
-		f.lostConnection = true
 		f.recordUnanswered(result.monitor.endpoint, result.err.Error())
 		return nil
 	case slices.Contains(apicodec.Refusals, answer.Code):

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
@@ -86,23 +88,61 @@ func (f *fakeController) ResolveRequest(_ context.Context, request *apiv1.Resolv
 	return &apiv1.ResolveRequestResponse{}, nil
 }
 
-// A controller that answers probes for 300 ms and then dies must not delay the answer past one second.
-func TestWriteEndsWithinASecondAfterALateSilence(t *testing.T) {
+// Each case is the state of a write at the moment of the check. The times are those before that moment.
+func TestDeadlineFollowsTheLastProofOfQuorum(t *testing.T) {
+	const ms = time.Millisecond
 	for _, testCase := range []struct {
-		elapsed, silence time.Duration
-		isAbandoned      bool
+		name                                   string
+		attemptCount                           int
+		elapsed, roundTrip                     time.Duration
+		answeredBefore, quorumAge, heardBefore time.Duration
+		expected                               bool
 	}{
-		{900 * time.Millisecond, 600 * time.Millisecond, true},
-		{900 * time.Millisecond, hedgeSilence, false},
-		{5 * time.Second, 600 * time.Millisecond, false},
+		{"silent from the start", 1, 900 * ms, 0, 900 * ms, 0, 900 * ms, true},
+		{"silent after 300 ms without quorum", 1, 900 * ms, 0, 600 * ms, 300 * ms, 600 * ms, true},
+		{"silent just before its refusal of a long write", 1, 5000 * ms, 0, 250 * ms, 650 * ms, 250 * ms, true},
+		{"the same on a slow path", 1, 5000 * ms, 250 * ms, 200 * ms, 600 * ms, 200 * ms, true},
+		{"second controller without quorum", 2, 900 * ms, 0, 0, 900 * ms, 0, true},
+		{"second controller with quorum", 2, 900 * ms, 0, 0, 100 * ms, 0, false},
+		{"short silence with quorum", 1, 5000 * ms, 0, 600 * ms, 100 * ms, 600 * ms, false},
+		{"slow cluster on a slow path", 1, 5000 * ms, 250 * ms, 100 * ms, 700 * ms, 100 * ms, false},
+		{"probes wait behind a transfer", 1, 5000 * ms, 0, 4000 * ms, 0, 600 * ms, false},
 	} {
-		monitor := &silenceMonitor{endpoint: &endpoint{}, probedAt: 1, measuredAt: clock.ReadProcessClock(), silence: testCase.silence}
+		now := clock.Instant(time.Hour)
+		e := &endpoint{quorumProbes: rate.Sometimes{Interval: time.Hour}}
+		e.quorumProbes.Do(func() {})
+		e.roundTrip.Store(int64(testCase.roundTrip))
+		e.lastReceived.Store(int64(now.Add(-testCase.heardBefore)))
+		answeredAt, startedAt := now.Add(-testCase.answeredBefore), now.Add(-testCase.elapsed)
+		e.lastAnswer.Store(&probeAnswer{sentAt: answeredAt.Add(-testCase.roundTrip), receivedAt: answeredAt, quorumAge: testCase.quorumAge})
 		request := &failover[apiv1.ApplyResponse]{
-			policy: writePolicy, running: []*silenceMonitor{monitor}, firstAttemptAt: time.Now().Add(-testCase.elapsed),
+			policy: writePolicy, running: []*silenceMonitor{{endpoint: e, startedAt: startedAt}},
+			attemptCount: testCase.attemptCount, deadline: startedAt.Add(quorumTimeout), checkedAt: now,
 		}
-		request.checkRunningAttempts()
-		if isAbandoned := apierror.CodeOf(request.describeFailure()) == apierror.OutcomeUnknown; isAbandoned != testCase.isAbandoned {
-			t.Errorf("elapsed=%s silence=%s: abandoned = %t, expected %t", testCase.elapsed, testCase.silence, isAbandoned, testCase.isAbandoned)
+		if isOverdue := request.isOverdue(now); isOverdue != testCase.expected {
+			t.Errorf("%s: isOverdue = %t, expected %t", testCase.name, isOverdue, testCase.expected)
 		}
+	}
+}
+
+// Only the client's deadline ends the second attempt, and it counts from the first.
+func TestWriteAfterARefusalHasADeadline(t *testing.T) {
+	fakes, identityFile := startFakes(t, 2)
+	var hasRefused atomic.Bool
+	for _, fake := range fakes {
+		fake.quorumLostAt.Store(new(time.Now()))
+		fake.setAnswer(func() (uint64, error) {
+			if hasRefused.Swap(true) {
+				<-t.Context().Done()
+			}
+			return 0, apierror.StaleReplica
+		})
+	}
+	c := openClient(t, identityFile)
+	connectAll(c)
+	ctx, cancel := context.WithTimeout(t.Context(), connectionTimeout)
+	defer cancel()
+	if _, err := c.Apply(ctx, &apiv1.ApplyRequest{}); apierror.CodeOf(err) != apierror.OutcomeUnknown || ctx.Err() != nil {
+		t.Errorf("error = %v, context error = %v, expected OUTCOME_UNKNOWN before the context's deadline", err, ctx.Err())
 	}
 }

@@ -17,6 +17,10 @@ import (
 // ErrorCodeHeader holds the name of a failure's apierror.Code.
 const ErrorCodeHeader = "Holdfast-Error-Code"
 
+// QuorumAgeHeader is part of the answer to /healthz. It holds the milliseconds since the
+// controller's last proof of quorum while a request waits for quorum there, and otherwise 0.
+const QuorumAgeHeader = "Holdfast-Quorum-Age-Ms"
+
 // maxMessageLength bounds, in characters, an error that quotes the request.
 const maxMessageLength = 8192
 

@@ -70,7 +70,10 @@ func TestInterruptedAddCanBeRepeated(t *testing.T) {
 func TestAddOverwritesNoOtherFile(t *testing.T) {
 	c := startCluster(t, 1)
 	for name, fillDirectory := range map[string]func(directory string){
-		"data":                func(directory string) { saveCredentials(t, c.Plan.Root, "c2", directory); createFile(t, directory, "data") },
+		"data": func(directory string) {
+			saveCredentials(t, c.Plan.Root, "c2", directory)
+			createFile(t, directory, "data")
+		},
 		"another controller":  func(directory string) { saveCredentials(t, c.Plan.Root, "c9", directory) },
 		"another cluster":     func(directory string) { saveCredentials(t, must(pki.NewRoot(time.Now())), "c2", directory) },
 		"invalid credentials": func(directory string) { createFile(t, directory, "credentials.pem") },

@@ -4,9 +4,11 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/go-jose/go-jose/v4"
 
+	"github.com/wirrin-logistics/holdfast/internal/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
@@ -26,6 +28,7 @@ func (s *Server) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 	if !current.status.Ready {
 		statusCode = http.StatusServiceUnavailable
 	}
+	writer.Header().Set(apicodec.QuorumAgeHeader, strconv.FormatInt(s.Node.ReadQuorumAge().Milliseconds(), 10))
 	writeJSON(writer, statusCode, health{
 		Ready: current.status.Ready, Quorum: current.status.Quorum,
 		Logins: current.checkLease(lease.Login) == nil, Dials: current.checkLease(lease.Dial) == nil,

@@ -103,6 +103,7 @@ func (n *Node) performEffects(effects core.Effects) {
 		progress++
 	}
 	n.progress.Store(progress)
+	n.quorumAge.Store(int64(n.core.MeasureQuorumAge()))
 	record := n.core.LeaseRecord()
 	if record != n.loop.record {
 		n.loop.record = record

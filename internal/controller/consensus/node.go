@@ -93,6 +93,8 @@ type Node struct {
 	loop        loopState
 
 	view atomic.Pointer[view]
+	// quorumAge is the time.Duration that the core last measured.
+	quorumAge atomic.Int64
 	// progress is the commit index shifted left by one, plus 1 if the member leads.
 	progress      atomic.Uint64
 	signedCounter atomic.Pointer[wirev1.DiskCounter]

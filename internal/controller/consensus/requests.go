@@ -147,3 +147,6 @@ func (n *Node) WaitForIndex(ctx context.Context, minIndex uint64) error {
 	}
 	return nil
 }
+
+// ReadQuorumAge returns the time since the last proof of quorum while a request is open, and otherwise 0.
+func (n *Node) ReadQuorumAge() time.Duration { return time.Duration(n.quorumAge.Load()) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 
 // With one tick, each timeout leaves more than 250 ms of the promised second for the client's round trip.
@@ -41,14 +42,25 @@ func (c *Core) expireRequests() {
 	}
 	c.resolveRegionWaits()
 	unsentLimit, inFlightLimit := c.selectTimeouts()
+	// A disk that is only slow may still complete a large write.
+	isBlockedByDisk := c.disk.failed || c.lacksWritableMajority((*peerv1.Status).GetDiskFailed)
 	for _, request := range state.all {
 		if request.phase == awaitingQuorum || request.phase == awaitingApply {
-			c.checkDeadline(request, unsentLimit, inFlightLimit)
+			c.checkDeadline(request, unsentLimit, inFlightLimit, isBlockedByDisk)
 		}
 	}
 	isFinished := func(request *openRequest) bool { return request.phase == finished }
 	state.all, state.unproved = slices.DeleteFunc(state.all, isFinished), slices.DeleteFunc(state.unproved, isFinished)
 	state.reads = slices.DeleteFunc(state.reads, isFinished)
+}
+
+// MeasureQuorumAge returns the time since the last proof of quorum while a request is open, and
+// otherwise 0. It is 0 after a pause too, because no request times out then.
+func (c *Core) MeasureQuorumAge() time.Duration {
+	if c.requests.openCount == 0 || c.now.Sub(c.resumedAt) < resumeTimeout {
+		return 0
+	}
+	return min(c.now.Sub(c.renewal.quorumAt), MaxWriteDuration)
 }
 
 // selectTimeouts tells a slow cluster from a lost one by who has been heard. That proves no quorum.
@@ -91,7 +103,7 @@ func (c *Core) getLastHeard(raftID uint64) clock.Instant {
 	return never
 }
 
-func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration) {
+func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit time.Duration, isBlockedByDisk bool) {
 	elapsed := c.now.Sub(request.arrivedAt)
 	unprovedFor := c.now.Sub(max(request.arrivedAt, c.renewal.quorumAt))
 	var err error
@@ -99,11 +111,13 @@ func (c *Core) checkDeadline(request *openRequest, unsentLimit, inFlightLimit ti
 	case c.now.Sub(c.resumedAt) < resumeTimeout:
 	case request.proposal == nil && unprovedFor >= unsentLimit:
 		err = c.explainRefusal(unsentLimit)
-	case request.proposal == nil && elapsed >= maxReadDuration:
+	case request.proposal == nil && (elapsed >= maxReadDuration || request.phase == awaitingApply && c.disk.failed):
 		err = apierror.New(apierror.StaleReplica, "the controller is behind the leader: index=%d required_index=%d", c.served.Index, request.required.index)
 	case request.proposal == nil:
 	case unprovedFor >= inFlightLimit:
 		err = apierror.New(apierror.OutcomeUnknown, "quorum was lost while the write was in flight; it may commit later")
+	case isBlockedByDisk:
+		err = apierror.New(apierror.OutcomeUnknown, "a disk failed while the write was in flight; it may commit later")
 	case elapsed >= MaxWriteDuration:
 		err = apierror.New(apierror.OutcomeUnknown, "the write was not applied within timeout=%s; it may commit later", MaxWriteDuration)
 	case c.raft != nil && c.getTerm() == request.forwardTerm && c.now.Sub(request.changedAt) < forwardRetryDelay:

@@ -67,6 +67,23 @@ func (c *Core) isDiskStalled() bool {
 	return c.disk.failed || c.disk.inFlight != nil && c.now.Sub(c.disk.attemptedAt) >= diskStallTimeout
 }
 
+// lacksWritableMajority reports whether the voters that are heard form a majority only together with some whose disk is
+// unusable. Those still answer heartbeats, so rounds succeed while nothing can commit. isUnusable judges a voter's Status.
+func (c *Core) lacksWritableMajority(isUnusable func(*peerv1.Status) bool) bool {
+	own := &peerv1.Status{DiskStalled: c.isDiskStalled(), DiskFailed: c.disk.failed}
+	hasUnusableDisk := func(member *peerv1.Member) bool {
+		if member.RaftId == c.disk.metadata.RaftId {
+			return isUnusable(own)
+		}
+		peer := c.findPeer(getController(member.RaftId))
+		return c.isReachable(peer) && isUnusable(peer.status)
+	}
+	isWritable := func(member *peerv1.Member) bool {
+		return !hasUnusableDisk(member) && c.now.Sub(c.getLastHeard(member.RaftId)) < inFlightTimeout
+	}
+	return c.countVoters(hasUnusableDisk) > 0 && c.countVoters(isWritable) <= c.countVoters(isAnyMember)/2
+}
+
 func (c *Core) buildCounter() *wirev1.DiskCounter {
 	return &wirev1.DiskCounter{
 		ControllerId: uint32(c.config.Self),

@@ -175,6 +175,7 @@ func (c *Core) finishRequest(request *openRequest, response Response) {
 // releaseRequests advances the requests that arrived before confirmed was sent.
 func (c *Core) releaseRequests(confirmed round) {
 	state := &c.requests
+	lacksWritableMajority := len(state.unproved) > 0 && c.lacksWritableMajority((*peerv1.Status).GetDiskStalled)
 	for len(state.unproved) > 0 && state.unproved[0].firstRound <= confirmed.sequence {
 		request := state.unproved[0]
 		state.unproved = state.unproved[1:]
@@ -185,6 +186,8 @@ func (c *Core) releaseRequests(confirmed round) {
 			state.reads = append(state.reads, request)
 		case c.isDiskStalled():
 			c.finishRequest(request, Response{Err: apierror.New(apierror.NotReady, "the controller's disk is full or stalled, and the write entered no log")})
+		case lacksWritableMajority:
+			c.finishRequest(request, Response{Err: apierror.New(apierror.NoQuorum, "no majority can store the write, because a disk is full or stalled (see `cluster status`)")})
 		default:
 			c.startWrite(request)
 		}

@@ -151,3 +151,27 @@ func TestPeersHearNoEpochBeforeItIsDurable(t *testing.T) {
 		}
 	}
 }
+
+// A member with a full disk answers heartbeats, so the leader confirms a majority that cannot commit.
+func TestFullDiskInABareMajorityEndsRequests(t *testing.T) {
+	const timeout = 750 * time.Millisecond
+	w := startThreeMembers()
+	leader, full := w.machines[0].process, w.machines[1]
+	requireAnswer := func(name string, target *process, kind core.RequestKind, expected error) {
+		t.Helper()
+		request := w.submit(target, kind, name, commandPut)
+		w.advance(timeout)
+		if request.response == nil || !errors.Is(request.response.Err, expected) {
+			t.Errorf("%s: response = %+v after %s, expected error %v", name, request.response, timeout, expected)
+		}
+	}
+	full.fullUntil = w.now + 10*time.Second
+	requireAnswer("write with one spare member", leader, core.KindWrite, nil)
+	requireAnswer("read at the full disk", full.process, core.KindRead, apierror.StaleReplica)
+	w.machines[2].process.pausedUntil = w.now + time.Minute
+	requireAnswer("write in flight", leader, core.KindWrite, apierror.OutcomeUnknown)
+	requireAnswer("later write", leader, core.KindWrite, apierror.NoQuorum)
+	requireAnswer("read at the leader", leader, core.KindRead, nil)
+	w.advance(10 * time.Second)
+	requireAnswer("write after the disk has room", leader, core.KindWrite, nil)
+}

@@ -454,10 +454,12 @@ type Status struct {
 	// Of the served state. A v0.2.0 controller sends none.
 	Digest *HistoryDigest `protobuf:"bytes,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sender's Raft term, and the end of its log if it is a voter.
-	Term          uint64     `protobuf:"varint,16,opt,name=term,proto3" json:"term,omitempty"`
-	LastLogIndex  uint64     `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
-	LastLogTerm   uint64     `protobuf:"varint,18,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
-	Suspension    Suspension `protobuf:"varint,19,opt,name=suspension,proto3,enum=holdfast.peer.v1.Suspension" json:"suspension,omitempty"`
+	Term         uint64     `protobuf:"varint,16,opt,name=term,proto3" json:"term,omitempty"`
+	LastLogIndex uint64     `protobuf:"varint,17,opt,name=last_log_index,json=lastLogIndex,proto3" json:"last_log_index,omitempty"`
+	LastLogTerm  uint64     `protobuf:"varint,18,opt,name=last_log_term,json=lastLogTerm,proto3" json:"last_log_term,omitempty"`
+	Suspension   Suspension `protobuf:"varint,19,opt,name=suspension,proto3,enum=holdfast.peer.v1.Suspension" json:"suspension,omitempty"`
+	// Whether the last write of the log returned an error. disk_stalled is then set too.
+	DiskFailed    bool `protobuf:"varint,20,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +625,13 @@ func (x *Status) GetSuspension() Suspension {
 		return x.Suspension
 	}
 	return Suspension_SUSPENSION_NONE
+}
+
+func (x *Status) GetDiskFailed() bool {
+	if x != nil {
+		return x.DiskFailed
+	}
+	return false
 }
 
 // Forward is proposed only by the leader of term, and only while it is recent.
@@ -1093,7 +1102,7 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\ftail_request\x18\f \x01(\v2\x1d.holdfast.peer.v1.TailRequestH\x00R\vtailRequest\x12<\n" +
 	"\n" +
 	"tail_reply\x18\r \x01(\v2\x1b.holdfast.peer.v1.TailReplyH\x00R\ttailReplyB\x06\n" +
-	"\x04body\"\x81\x06\n" +
+	"\x04body\"\xa2\x06\n" +
 	"\x06Status\x124\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\x05epoch\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x1d\n" +
@@ -1118,7 +1127,9 @@ const file_holdfast_peer_v1_peer_proto_rawDesc = "" +
 	"\rlast_log_term\x18\x12 \x01(\x04R\vlastLogTerm\x12<\n" +
 	"\n" +
 	"suspension\x18\x13 \x01(\x0e2\x1c.holdfast.peer.v1.SuspensionR\n" +
-	"suspension\"T\n" +
+	"suspension\x12\x1f\n" +
+	"\vdisk_failed\x18\x14 \x01(\bR\n" +
+	"diskFailed\"T\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +

@@ -183,6 +183,7 @@ func (m *Status) CloneVT() *Status {
 	r.LastLogIndex = m.LastLogIndex
 	r.LastLogTerm = m.LastLogTerm
 	r.Suspension = m.Suspension
+	r.DiskFailed = m.DiskFailed
 	if rhs := m.Epoch; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ClusterEpoch }); ok {
 			r.Epoch = vtpb.CloneVT()
@@ -760,6 +761,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.Suspension != that.Suspension {
+		return false
+	}
+	if this.DiskFailed != that.DiskFailed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1364,6 +1368,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskFailed {
+		i--
+		if m.DiskFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Suspension != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspension))
@@ -2204,6 +2220,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Suspension != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Suspension))
+	}
+	if m.DiskFailed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3482,6 +3501,26 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskFailed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
