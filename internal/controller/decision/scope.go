@@ -26,7 +26,7 @@ type Scope struct {
 // AddChanges extends s by everything that happened between two states, of which previous is the older.
 func (s *Scope) AddChanges(previous, current *State) {
 	revocations := current.Snapshot.RevocationsSince(previous.Snapshot.Index())
-	if revocations.All {
+	if revocations.All || revocations.Lost != nil {
 		s.AddAll()
 	}
 	for _, id := range revocations.Identities {

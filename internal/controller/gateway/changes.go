@@ -107,6 +107,7 @@ func (g *Gateway) buildChanges(snapshot *store.Snapshot, cursor changeCursor) (*
 		changes.RevocationIndex = snapshot.RevocationIndex()
 	}
 	changes.Everything = revocations.All
+	changes.Lost = revocations.Lost
 	changes.Identities = convertIDs(revocations.Identities)
 	changes.Services = convertIDs(revocations.Services)
 	changes.Routers = convertIDs(revocations.Routers)

@@ -114,6 +114,9 @@ func (r *request) submit(size int) {
 	if len(r.message.GetConfirm().GetSessions()) > maxWaitingSessions {
 		rule.class = schedule.Background
 	}
+	if r.message.GetRevalidate().GetIsAwaited() {
+		rule.class = schedule.Dial
+	}
 	if rule.budget != noBudget {
 		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, time.Now()); err != nil {
 			r.Refuse(err)

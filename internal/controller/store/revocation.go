@@ -5,6 +5,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 )
 
 // Revocations bounds the decisions that later transactions have outdated. A session, ticket or
-// circuit needs no new check unless All is set, or one of its identities, services or routers is listed.
+// circuit needs no new check unless All is set, Lost has its index, or one of its identities, services or routers is listed.
 type Revocations struct {
 	All bool
 	// The lists are in ascending order, and empty if All is set.
@@ -23,10 +24,12 @@ type Revocations struct {
 	// Services also lists a service whose configuration, terminators or host settings changed.
 	Services []ids.Service
 	Routers  []ids.Router
+	// Lost is nil unless a forced recovery may have undone the writes at these indexes, and so outdated every decision at them.
+	Lost *wirev1.IndexRange
 }
 
 // IsEmpty reports whether no decision is outdated.
-func (r Revocations) IsEmpty() bool { return !r.All && r.countIDs() == 0 }
+func (r Revocations) IsEmpty() bool { return !r.All && r.Lost == nil && r.countIDs() == 0 }
 
 func (r Revocations) countIDs() int { return len(r.Identities) + len(r.Services) + len(r.Routers) }
 
@@ -48,6 +51,9 @@ type revocationHistory struct {
 	count uint64
 	// completeAfter is an index after which no entry is missing.
 	completeAfter uint64
+	// commonIndex is the last index that this store published before the current cluster epoch, or 0. It was
+	// committed, so every controller of the earlier epoch had the same entries up to it.
+	commonIndex uint64
 }
 
 type historyEntry struct {
@@ -69,10 +75,16 @@ func (s *Snapshot) RevocationIndex() uint64 {
 	return max(s.accessVersion, s.index>>epochShift<<epochShift)
 }
 
-// RevocationsSince covers every transaction after index. A new cluster epoch may have undone any grant.
+// RevocationsSince covers every transaction after index, and what a new cluster epoch has undone since.
 func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 	history := &s.history
-	if index < history.completeAfter || index>>epochShift < s.index>>epochShift {
+	isHistoryKnown := true
+	if epochStart := s.index >> epochShift << epochShift; index < epochStart {
+		isHistoryKnown = history.commonIndex != 0 && index>>epochShift == history.commonIndex>>epochShift
+		revocations.Lost = &wirev1.IndexRange{After: history.commonIndex, Before: epochStart}
+		index = min(index, history.commonIndex)
+	}
+	if !isHistoryKnown || index < history.completeAfter {
 		return Revocations{All: true}
 	}
 	for age := uint64(1); age <= min(history.count, historyLength) && !revocations.All; age++ {

@@ -12,7 +12,7 @@ func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
 	start := f.Index()
 	f.apply(Put(newPolicy("brief", dial, selectNames("host"), selectNames("payroll"))))
 	f.apply(newDelete(policyKind, "brief"))
-	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] []}" {
+	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] [] <nil>}" {
 		t.Errorf("revocations = %s, expected only identity 3", text)
 	}
 	if revocations := f.RevocationsSince(f.Index()); !revocations.IsEmpty() {
@@ -21,7 +21,7 @@ func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
 	for cost := range uint32(historyLength) {
 		f.apply(Put(&apiv1.HostSettings{Service: "wms", Host: "host", Cost: cost}))
 	}
-	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] []} {false [] [1] []}" {
+	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] [] <nil>} {false [] [1] [] <nil>}" {
 		t.Errorf("revocations = %s, expected everything before the oldest entry, and service 1 from there", text)
 	}
 }
@@ -36,5 +36,23 @@ func TestRemovedSigningKeyAndNewEpochOutdateEverything(t *testing.T) {
 	}}}}})
 	if !f.RevocationsSince(f.Index() - 1).All {
 		t.Error("a removed signing key outdated nothing")
+	}
+}
+
+func TestRecoveryOutdatesOnlyIndexesAfterLastPublication(t *testing.T) {
+	const epochStart = 1 << epochShift
+	store := New()
+	store.Publish(5)
+	store.Publish(epochStart)
+	revocations := store.Current().RevocationsSince(7)
+	if revocations.All || revocations.Lost.GetAfter() != 5 || revocations.Lost.GetBefore() != epochStart {
+		t.Errorf("revocations = %v, expected only the indexes between 5 and %d", revocations, epochStart)
+	}
+	if revocations := store.Current().RevocationsSince(epochStart); !revocations.IsEmpty() {
+		t.Errorf("revocations = %v within the new epoch, expected none", revocations)
+	}
+	store.Publish(2 * epochStart)
+	if !store.Current().RevocationsSince(5).All {
+		t.Error("an index from before two recoveries is not outdated")
 	}
 }

@@ -83,8 +83,13 @@ func (s *Store) shareWorking() *Snapshot {
 
 // Publish makes the working state the current snapshot, at index.
 func (s *Store) Publish(index uint64) {
-	if s.working.index != index {
+	publishedIndex := s.Current().index
+	startsEpoch := index>>epochShift > publishedIndex>>epochShift
+	if s.working.index != index || startsEpoch {
 		s.working = s.working.advance(index)
+	}
+	if startsEpoch {
+		s.working.history.commonIndex = publishedIndex
 	}
 	close(s.current.Swap(&publication{s.shareWorking(), make(chan struct{})}).replaced)
 }

@@ -81,6 +81,12 @@ func (p permission) newPolicy() *apiv1.Policy {
 	return policy
 }
 
+// logEntry has no command if it starts a cluster epoch.
+type logEntry struct {
+	index   uint64
+	command []byte
+}
+
 func (w *world) commitInitialState() {
 	limitMs := uint32(w.limit.Milliseconds())
 	objects := []proto.Message{&apiv1.ClusterSettings{Name: "cluster", SessionTtlMs: limitMs, MaxIsolationMs: limitMs}}
@@ -105,7 +111,7 @@ func (w *world) commitInitialState() {
 			objects = append(objects, held.newPolicy())
 		}
 	}
-	w.log = append(w.log, must(store.EncodeCommand(store.Put(objects...))))
+	w.log = []logEntry{{1, must(store.EncodeCommand(store.Put(objects...)))}}
 }
 
 func (r *router) newObject(isDraining bool) *apiv1.Router {
@@ -144,7 +150,8 @@ func (w *world) commit(transaction *apiv1.Transaction) uint64 {
 	if leader == nil {
 		return 0
 	}
-	w.log = append(w.log, must(store.EncodeCommand(transaction)))
+	index := w.log[len(w.log)-1].index + 1
+	w.log = append(w.log, logEntry{index, must(store.EncodeCommand(transaction))})
 	for _, c := range w.controllers {
 		var delay time.Duration
 		if c != leader {
@@ -152,7 +159,7 @@ func (w *world) commit(transaction *apiv1.Transaction) uint64 {
 		}
 		c.runAfter(delay, c.followLeader)
 	}
-	return uint64(len(w.log))
+	return index
 }
 
 func newDeletion(kind apiv1.Kind, name string) *apiv1.Transaction {

@@ -38,6 +38,11 @@ type controller struct {
 	store         *store.Store
 	lease         *lease.Lease
 	pendingBlocks []*pendingBlock
+	// appliedCount is the number of log entries in store, and appliedEpoch the cluster epoch of the last.
+	appliedCount int
+	appliedEpoch *wirev1.ClusterEpoch
+	// backgroundDelay is how long the requests of a gateway's last class wait.
+	backgroundDelay time.Duration
 	// isolationCount is the number of faults that cut it off from its peers.
 	isolationCount int
 	isRemoved      bool
@@ -106,9 +111,14 @@ func (c *controller) startGateway(now clock.Instant) {
 }
 
 func (c *controller) applyEntry() {
-	index := c.store.Current().Index() + 1
-	must(c.store.Apply(index, clusterStart, c.log[index-1]))
-	c.store.Publish(index)
+	entry := c.log[c.appliedCount]
+	c.appliedCount++
+	if entry.command != nil {
+		must(c.store.Apply(entry.index, clusterStart, entry.command))
+	} else {
+		c.appliedEpoch = c.clusterEpoch
+	}
+	c.store.Publish(entry.index)
 }
 
 func (c *controller) renewLease() {
@@ -136,8 +146,8 @@ func (c *controller) followLeader(clock.Instant) {
 		}
 	}
 	c.renewLease()
-	if c.store.Current().Index() < uint64(len(c.log)) {
-		for c.store.Current().Index() < uint64(len(c.log)) {
+	if c.appliedCount < len(c.log) {
+		for c.appliedCount < len(c.log) {
 			c.applyEntry()
 		}
 		c.applyState()
@@ -246,7 +256,7 @@ func (c *controller) sendStatuses(receivers ...*peer) {
 		CanLogin: state.CheckLease(lease.Login) == nil, CanDial: state.CheckLease(lease.Dial) == nil,
 		Beacon: c.beacon, BeaconAgeMs: nowMs - c.beacon.GetTimeMs(), Region: regionNames[c.region],
 		IsLeader: c.findLeader() == c && state.Status.Quorum, ViewIndex: state.Snapshot.ViewVersion(), TicketExpiryMs: state.ServeDeadlineMs(),
-		IsWarmingUp: c.network.IsWarmingUp(),
+		IsWarmingUp: c.network.IsWarmingUp(), ClusterEpoch: c.appliedEpoch,
 	}
 	for _, p := range receivers {
 		status.Changes = p.takeChanges(state.Snapshot)
@@ -265,6 +275,7 @@ func (p *peer) takeChanges(snapshot *store.Snapshot) *wirev1.Changes {
 	changes = cmp.Or(changes, new(wirev1.Changes))
 	changes.RevocationIndex = snapshot.RevocationIndex()
 	changes.Everything = revocations.All
+	changes.Lost = revocations.Lost
 	changes.Identities = convertIDs(revocations.Identities)
 	changes.Services = convertIDs(revocations.Services)
 	changes.Routers = convertIDs(revocations.Routers)

@@ -74,8 +74,18 @@ func (p *peer) handleMessage(message *wirev1.RouterMessage) {
 		check(p.reporter.ReportPresence(body.Presence))
 	case *wirev1.RouterMessage_Devices:
 	default:
-		p.answer(p.conn, message, 0)
+		if conn := p.conn; p.backgroundDelay > 0 && isBackground(message) {
+			p.runAfter(p.backgroundDelay, func(clock.Instant) { p.answer(conn, message, 0) })
+		} else {
+			p.answer(conn, message, 0)
+		}
 	}
+}
+
+// isBackground reports whether a gateway may queue request in its last class.
+func isBackground(request *wirev1.RouterMessage) bool {
+	isAccessCheck := request.GetRevalidate() != nil && !request.GetRevalidate().IsAwaited
+	return isAccessCheck || request.GetTickets() != nil || request.GetConfirm() != nil || request.GetCircuits() != nil
 }
 
 // answer repeats a denial until the controller has reached the request's index, or elapsed is indexWait.

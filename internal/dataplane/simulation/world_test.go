@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 const (
@@ -50,10 +51,11 @@ type world struct {
 	conditions              map[direction]*condition
 	compromised             *router
 
-	// log holds the committed commands, from index 1.
-	log         [][]byte
-	blocks      []*pendingBlock
-	permissions []permission
+	// log holds the committed entries. clusterEpoch is nil before a forced recovery.
+	log          []logEntry
+	clusterEpoch *wirev1.ClusterEpoch
+	blocks       []*pendingBlock
+	permissions  []permission
 	// revocations holds the permissions that are not in force.
 	revocations map[permission]*revocation
 	// settledAt is when the last grant to each device must have taken effect. routerLosers have lost the use of a router.

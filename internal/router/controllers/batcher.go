@@ -1,7 +1,6 @@
 package controllers
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -19,8 +18,8 @@ type BatchOptions[Item comparable] struct {
 	MaxSize int
 	// IsLive reports whether item still needs an answer.
 	IsLive func(item Item) bool
-	// PrefersLeader, if set, reports whether the request for item should have Call.PrefersLeader.
-	PrefersLeader func(item Item) bool
+	// IsAwaited is as in Call.
+	IsAwaited bool
 	// NewRequest builds the request for items.
 	NewRequest func(items []Item) *wirev1.RouterMessage
 	// HandleReply applies a reply, which may be an error, and returns the index at
@@ -97,8 +96,7 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 		}
 		b.pendingCount++
 		b.pool.Call(now, Call{
-			Need: b.Need, MinIndex: b.pool.revocationIndex, Request: b.NewRequest(items),
-			PrefersLeader: b.PrefersLeader != nil && slices.ContainsFunc(items, b.PrefersLeader),
+			Need: b.Need, MinIndex: b.pool.revocationIndex, Request: b.NewRequest(items), IsAwaited: b.IsAwaited,
 			Finish: func(finishedAt clock.Instant, reply *wirev1.ControllerMessage) {
 				b.finishBatch(finishedAt, now, items, reply)
 			},

@@ -49,10 +49,11 @@ type Call struct {
 	Need Need
 	// MinIndex prefers the controllers that have reached it.
 	MinIndex uint64
-	// PrefersLeader asks first the only controller that knows of every acknowledged write.
-	PrefersLeader bool
-	// Device waits for the answer. If it is nil, the request travels in the data
-	// class, and its latency is not measured.
+	// IsAwaited says that frames wait for the answer. The request overtakes background work,
+	// and goes first to the leader, which alone knows of every acknowledged write.
+	IsAwaited bool
+	// Device waits for the answer. If it is nil, the request's latency is not measured,
+	// and unless IsAwaited is set it travels in the data class.
 	Device  *wirev1.Device
 	Request *wirev1.RouterMessage
 	// Finish is called once, with the reply or an error message, and never from within Pool.Call.
@@ -141,17 +142,15 @@ func (c *call) askController(now clock.Instant, target *Session) {
 	index := len(c.attempts)
 	c.attempts = append(c.attempts, attempt{target: target, checkedAt: now, isPending: true})
 	var flags protocol.Flags
-	if c.Device != nil {
+	margin := protocol.ReportInterval
+	if c.Device != nil || c.IsAwaited {
 		flags = protocol.FlagUrgent
+		margin = minHedgeMargin
 	}
 	target.sendRequest(protocol.Flow{Identity: ids.Identity(c.Device.GetIdentityId())}, flags, c.Request, pendingRequest{
 		sentAt: now, size: c.size, isTimed: c.Device != nil,
 		handle: func(now clock.Instant, reply *wirev1.ControllerMessage) { c.handleReply(now, index, reply) },
 	})
-	margin := minHedgeMargin
-	if c.Device == nil {
-		margin = protocol.ReportInterval
-	}
 	// However slow a controller is, it sends a status within IdleInterval.
 	latency := &target.detector.Latency
 	c.pool.Timers.Schedule(&c.timer, now.Add(min(latency.Timeout(margin), latency.Minimum()+controlTimers.IdleInterval)))
@@ -183,7 +182,7 @@ func (c *call) selectTarget() *Session {
 		if best == nil || cmp.Or(
 			preferTrue(c.isCapable(candidate), c.isCapable(best)),
 			preferTrue(!candidate.isOverdue(), !best.isOverdue()),
-			preferTrue(c.PrefersLeader && candidate.status.IsLeader, c.PrefersLeader && best.status.IsLeader),
+			preferTrue(c.IsAwaited && candidate.status.IsLeader, c.IsAwaited && best.status.IsLeader),
 			compareKnowledge(candidate, best),
 			preferTrue(!candidate.status.IsWarmingUp, !best.status.IsWarmingUp),
 			preferTrue(!c.isRegionSilent(candidate), !c.isRegionSilent(best)),

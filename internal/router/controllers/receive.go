@@ -106,8 +106,8 @@ func (p *Pool) handleStatus(now clock.Instant, session *Session, status *wirev1.
 func (p *Pool) adoptClusterEpoch(now clock.Instant, source *Session, epoch *wirev1.ClusterEpoch) error {
 	hasAdvanced, err := p.AcceptClusterEpoch(epoch)
 	for _, other := range p.sessions {
-		// The next Hello tells a controller of an older epoch to stop.
-		if hasAdvanced && other != source {
+		// The next Hello tells a controller of an older epoch to stop. A survivor follows by itself, and would lose its view of the network.
+		if hasAdvanced && other != source && !protocol.IsSurvivor(epoch, other.id) {
 			p.Remove(now, other)
 		}
 	}
@@ -124,6 +124,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 	}
 	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex {
 		changes.Everything = false
+		changes.Lost = nil
 		changes.Identities = nil
 		changes.Services = nil
 		changes.Routers = nil

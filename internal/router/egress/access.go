@@ -79,7 +79,7 @@ func (e *Egress) findAccess(bound *terminator, key accessKey) *access {
 		// No change was tracked while the listener was away.
 		entry.terminator = bound
 		entry.checkedIndex = 0
-		e.checks.Add(entry, entry.usedAt)
+		e.queueCheck(entry, entry.usedAt)
 	}
 	return entry
 }
@@ -94,7 +94,7 @@ func (e *Egress) addAccess(now clock.Instant, bound *terminator, key accessKey) 
 	e.accesses.Set(key, entry)
 	e.accessCounts[key.identity]++
 	e.ingressCounts[key.ingress]++
-	e.checks.Add(entry, now.Add(protocol.ReportInterval))
+	e.queueCheck(entry, now.Add(protocol.ReportInterval))
 	return entry
 }
 
@@ -105,6 +105,7 @@ func (e *Egress) sweepAccesses(now clock.Instant) {
 		e.releaseHeldFrames(unused, false)
 		e.accesses.Delete(unused.accessKey)
 		e.checks.Remove(unused)
+		e.heldChecks.Remove(unused)
 		if e.accessCounts[unused.identity]--; e.accessCounts[unused.identity] == 0 {
 			delete(e.accessCounts, unused.identity)
 		}
@@ -124,14 +125,24 @@ func (e *Egress) isLive(entry *access) bool {
 func (e *Egress) recheckAccess(now clock.Instant, entry *access, revocationIndex uint64) {
 	isHosted := entry.identity == 0 && entry.terminator.presence.HostId == 0
 	if !isHosted && entry.denial == nil && (entry.checkedIndex < revocationIndex || revocationIndex == 0) {
-		e.checks.Add(entry, now)
+		e.queueCheck(entry, now)
 	}
 }
 
-func newRevalidateRequest(entries []*access) *wirev1.RouterMessage {
-	request := &wirev1.RevalidateRequest{Accesses: make([]*wirev1.Access, len(entries))}
+// queueCheck asks a controller about entry by deadline.
+func (e *Egress) queueCheck(entry *access, deadline clock.Instant) {
+	if entry.isHeld {
+		e.checks.Remove(entry)
+		e.heldChecks.Add(entry, deadline)
+	} else {
+		e.checks.Add(entry, deadline)
+	}
+}
+
+func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessage {
+	request := &wirev1.RevalidateRequest{Accesses: make([]*wirev1.Access, len(entries)), IsAwaited: isAwaited}
 	for index, entry := range entries {
-		entry.wasHeldWhenAsked = entry.isHeld
+		entry.wasHeldWhenAsked = isAwaited
 		presence := entry.terminator.presence
 		request.Accesses[index] = &wirev1.Access{
 			IdentityId: uint32(entry.identity), IdentityKeyPrefix: entry.keyPrefix, IngressId: uint32(entry.ingress), ServiceId: presence.ServiceId,
@@ -167,16 +178,16 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 	case mayBeHostsDenial:
 		// If only the host has lost this router, the client may go on through the other.
 		e.checks.Add(own, now.Add(protocol.ReportInterval))
-		e.checks.Add(entry, now.Add(protocol.ReportInterval))
+		e.queueCheck(entry, now.Add(protocol.ReportInterval))
 	case isDenied && entry.mayFollowNewGrant(now):
 		entry.isHeld = true
-		e.checks.Add(entry, now)
+		e.queueCheck(entry, now)
 	case isDenied && isFinalDenial(now, entry, reply):
 		e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden)
 	case isDenied && entry.denial != nil && e.pool.HasCurrent():
 		// If the claimed grant is real, a current controller soon allows it. The frames wait for that.
 		entry.isDoubted = true
-		e.checks.Add(entry, now.Add(protocol.ReportInterval))
+		e.queueCheck(entry, now.Add(protocol.ReportInterval))
 	case isDenied || entry.denial != nil && reply.Index < entry.checkedIndex:
 		entry.isDoubted = isDenied
 		e.settleWithoutVerdict(now, entry)
@@ -255,7 +266,7 @@ func (e *Egress) denyAccess(now clock.Instant, entry *access, reason *apiv1.Erro
 func (e *Egress) holdFrame(now clock.Instant, entry *access, flags protocol.Flags, header *protocol.Header, body []byte) {
 	if !entry.isHeld {
 		entry.isHeld = true
-		e.checks.Add(entry, now)
+		e.queueCheck(entry, now)
 	}
 	if len(entry.held) < maxHeldFrameCount && e.heldSize < maxHeldSize {
 		encoded := append(header.Append(nil), body...)

@@ -20,7 +20,11 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const maxCheckBatchSize = 4096
+const (
+	maxCheckBatchSize = 4096
+	// maxHeldBatchSize keeps a request short enough for the signaling class.
+	maxHeldBatchSize = 256
+)
 
 // Options configures an Egress.
 type Options struct {
@@ -56,8 +60,9 @@ type Egress struct {
 	ingressCounts map[ids.Router]int32
 	// heldSize is the bytes of all frames that wait for a check.
 	heldSize int
-	checks   *controllers.Batcher[*access]
-	history  revocationHistory
+	// heldChecks has the accesses whose frames wait, so that they never queue behind checks.
+	checks, heldChecks *controllers.Batcher[*access]
+	history            revocationHistory
 
 	// header and scratch are reused so that a frame costs no allocation.
 	header  protocol.Header
@@ -73,8 +78,12 @@ func New(now clock.Instant, environment *machine.Environment, options Options) *
 	}
 	e.presenceTimer.Fire = e.reportChanges
 	e.checks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
-		MaxSize: maxCheckBatchSize, IsLive: e.isLive, NewRequest: newRevalidateRequest, HandleReply: e.handleVerdicts,
-		PrefersLeader: func(entry *access) bool { return entry.isHeld },
+		MaxSize: maxCheckBatchSize, IsLive: e.isLive, HandleReply: e.handleVerdicts,
+		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, false) },
+	})
+	e.heldChecks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
+		MaxSize: maxHeldBatchSize, IsAwaited: true, IsLive: e.isLive, HandleReply: e.handleVerdicts,
+		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, true) },
 	})
 	e.pool.RunAtHeartbeat(e.enforceSessions)
 	e.RunPeriodically(now, protocol.AuditInterval/2, e.sweepAccesses)
@@ -99,7 +108,7 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 			host.conn.SendMessage(protocol.Flow{}, protocol.FlagBackground, message)
 		}
 	}
-	if e.terminators.Len() == 0 || !changes.Everything && len(changes.Identities)+len(changes.Services)+len(changes.Routers) == 0 {
+	if e.terminators.Len() == 0 || !changes.Everything && changes.Lost == nil && len(changes.Identities)+len(changes.Services)+len(changes.Routers) == 0 {
 		return
 	}
 	identities, services, routers := newSet(changes.Identities), newSet(changes.Services), newSet(changes.Routers)
@@ -107,19 +116,20 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	isAffected := func(bound *terminator) bool {
 		return affectsAll || services[bound.presence.ServiceId] || identities[bound.presence.HostId]
 	}
-	affected := e.terminators.Select(isAffected)
+	isLost := func(entry *access) bool { return protocol.ContainsIndex(changes.Lost, entry.checkedIndex) }
+	affected := e.terminators.Select(func(bound *terminator) bool { return isAffected(bound) || isLost(&bound.own) })
 	for _, bound := range affected {
 		e.recheckAccess(now, &bound.own, changes.RevocationIndex)
-		if changes.Everything || services[bound.presence.ServiceId] {
+		if changes.Everything || services[bound.presence.ServiceId] || isLost(&bound.own) {
 			bound.requestRebind()
 		}
 	}
 	hasNamedIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return e.accessCounts[ids.Identity(id)] > 0 })
-	if len(affected) == 0 && len(routers) == 0 && !hasNamedIdentity {
+	if len(affected) == 0 && len(routers) == 0 && !hasNamedIdentity && changes.Lost == nil {
 		return
 	}
 	for _, entry := range e.accesses.Values() {
-		if isAffected(entry.terminator) || identities[uint32(entry.identity)] || routers[uint32(entry.ingress)] {
+		if isAffected(entry.terminator) || isLost(entry) || identities[uint32(entry.identity)] || routers[uint32(entry.ingress)] {
 			e.recheckAccess(now, entry, changes.RevocationIndex)
 		}
 	}
@@ -153,7 +163,7 @@ func (e *Egress) HandleBlockEnd(now clock.Instant, identity ids.Identity, index 
 	for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.identity == identity && entry.denial != nil }) {
 		entry.denial = newRevokedError(index)
 		entry.checkedIndex = max(entry.checkedIndex, index)
-		e.checks.Add(entry, now)
+		e.queueCheck(entry, now)
 	}
 }
 

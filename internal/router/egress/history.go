@@ -1,6 +1,9 @@
 package egress
 
 import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -29,12 +32,17 @@ type revocationHistory struct {
 	currentIndex, previousIndex uint64
 	// floor applies to every subject. It covers Changes.Everything and the forgotten entries.
 	floor uint64
+	// lost holds the indexes that each forced recovery has undone.
+	lost []*wirev1.IndexRange
 }
 
 func (h *revocationHistory) record(changes *wirev1.Changes) {
 	index := changes.RevocationIndex
 	if changes.Everything {
 		h.floor = max(h.floor, index)
+	}
+	if changes.Lost != nil {
+		h.lost = append(h.lost, changes.Lost)
 	}
 	for kind, named := range [...][]uint32{subjectIdentity: changes.Identities, subjectService: changes.Services, subjectRouter: changes.Routers} {
 		for _, id := range named {
@@ -59,5 +67,5 @@ func (h *revocationHistory) isOutdated(entry *access, index uint64) bool {
 	} {
 		revokedIndex = max(revokedIndex, h.current[key], h.previous[key])
 	}
-	return index < revokedIndex
+	return index < revokedIndex || slices.ContainsFunc(h.lost, func(lost *wirev1.IndexRange) bool { return protocol.ContainsIndex(lost, index) })
 }

@@ -199,7 +199,7 @@ func (t *Ingress) recheckSessions(now clock.Instant, changes *wirev1.Changes) {
 		}
 	}
 	affectsAll := changes.Everything || slices.Contains(changes.Routers, uint32(t.Self))
-	if !affectsAll && len(changes.Services) == 0 {
+	if !affectsAll && len(changes.Services) == 0 && changes.Lost == nil {
 		return
 	}
 	isSetAffected := map[*serviceSet]bool{}
@@ -211,7 +211,7 @@ func (t *Ingress) recheckSessions(now clock.Instant, changes *wirev1.Changes) {
 		if client.session.extraServices == nil {
 			isSetAffected[client.session.services] = isAffected
 		}
-		if affectsAll || isAffected {
+		if affectsAll || isAffected || protocol.ContainsIndex(changes.Lost, client.session.index) {
 			recheck(client)
 		}
 	}

@@ -167,7 +167,7 @@ func (t *Ingress) recheckTickets(now clock.Instant, changes *wirev1.Changes) {
 	for _, id := range changes.Services {
 		recheck(t.services.Get(ids.Service(id)))
 	}
-	if !changes.Everything && len(changes.Identities) == 0 && len(changes.Routers) == 0 {
+	if !changes.Everything && changes.Lost == nil && len(changes.Identities)+len(changes.Routers) == 0 {
 		return
 	}
 	slices.Sort(changes.Identities)
@@ -177,7 +177,7 @@ func (t *Ingress) recheckTickets(now clock.Instant, changes *wirev1.Changes) {
 		return isHostNamed || slices.Contains(changes.Routers, uint32(key[0])) || slices.Contains(changes.Routers, uint32(key[1]))
 	}
 	for _, cached := range t.services.Values() {
-		if changes.Everything || slices.ContainsFunc(cached.listeners, isAffected) {
+		if changes.Everything || protocol.ContainsIndex(changes.Lost, cached.index) || slices.ContainsFunc(cached.listeners, isAffected) {
 			recheck(cached)
 		}
 	}

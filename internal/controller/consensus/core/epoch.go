@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -18,9 +18,6 @@ const (
 	epochShift = 40
 	// MaxEpochNumber is the greatest epoch whose indexes fit in an int64.
 	MaxEpochNumber = 1<<(63-epochShift) - 1
-	// An epoch's ID is epochRandomSize random bytes, then 4 bytes for each
-	// survivor. The signature so covers who may follow the epoch.
-	epochRandomSize = 16
 )
 
 // ErrFenced means that the cluster has continued without this data directory.
@@ -56,15 +53,6 @@ func NewEpoch(number uint64, signer ids.Controller, survivors []ids.Controller, 
 	return &wirev1.ClusterEpoch{Number: number, Id: id, SignerId: uint32(signer)}
 }
 
-func isSurvivor(epoch *wirev1.ClusterEpoch, controller ids.Controller) bool {
-	for survivor := range slices.Chunk(epoch.Id[min(epochRandomSize, len(epoch.Id)):], 4) {
-		if len(survivor) == 4 && ids.Controller(binary.BigEndian.Uint32(survivor)) == controller {
-			return true
-		}
-	}
-	return false
-}
-
 func (c *Core) isRivalEpoch(epoch *wirev1.ClusterEpoch) bool {
 	own := c.disk.metadata.Epoch
 	return epoch.GetNumber() == own.GetNumber() && !bytes.Equal(epoch.GetId(), own.GetId())
@@ -86,7 +74,7 @@ func (c *Core) observeEpoch(epoch *wirev1.ClusterEpoch) {
 	if epoch.GetNumber() <= metadata.Epoch.GetNumber() {
 		return
 	}
-	if c.history.getTail().index > 0 && (epoch.Number != metadata.Epoch.GetNumber()+1 || !isSurvivor(epoch, c.config.Self)) {
+	if c.history.getTail().index > 0 && (epoch.Number != metadata.Epoch.GetNumber()+1 || !protocol.IsSurvivor(epoch, c.config.Self)) {
 		c.fence(fmt.Sprintf("its data is of cluster_epoch=%d, and controller_id=%d has started cluster_epoch=%d without it",
 			metadata.Epoch.GetNumber(), epoch.SignerId, epoch.Number))
 		return

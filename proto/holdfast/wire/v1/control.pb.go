@@ -1072,7 +1072,7 @@ func (x *Status) GetIsWarmingUp() bool {
 // hint, and never a denial.
 type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last index at which something in the next four fields changed, or 0.
+	// The last index at which lost or something in the next four fields changed, or 0.
 	RevocationIndex uint64 `protobuf:"varint,1,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
 	// Any session, access, terminator or ticket may be affected.
 	Everything bool `protobuf:"varint,2,opt,name=everything,proto3" json:"everything,omitempty"`
@@ -1092,7 +1092,9 @@ type Changes struct {
 	// Links that went down between routers that are both alive.
 	LostLinks []*Link `protobuf:"bytes,9,rep,name=lost_links,json=lostLinks,proto3" json:"lost_links,omitempty"`
 	// Whether a transit router or a link came up, so that an incomplete RouteEntry may improve.
-	HasNewLinks   bool `protobuf:"varint,10,opt,name=has_new_links,json=hasNewLinks,proto3" json:"has_new_links,omitempty"`
+	HasNewLinks bool `protobuf:"varint,10,opt,name=has_new_links,json=hasNewLinks,proto3" json:"has_new_links,omitempty"`
+	// The indexes whose writes a forced recovery may have undone. An answer at any other is not affected by it.
+	Lost          *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1199,66 @@ func (x *Changes) GetHasNewLinks() bool {
 	return false
 }
 
+func (x *Changes) GetLost() *IndexRange {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// IndexRange holds the log indexes between its fields, and neither of them.
+type IndexRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRange) Reset() {
+	*x = IndexRange{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRange) ProtoMessage() {}
+
+func (x *IndexRange) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
+func (*IndexRange) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IndexRange) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *IndexRange) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type ServiceChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
@@ -1208,7 +1270,7 @@ type ServiceChange struct {
 
 func (x *ServiceChange) Reset() {
 	*x = ServiceChange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1282,7 @@ func (x *ServiceChange) String() string {
 func (*ServiceChange) ProtoMessage() {}
 
 func (x *ServiceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1295,7 @@ func (x *ServiceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceChange.ProtoReflect.Descriptor instead.
 func (*ServiceChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServiceChange) GetServiceId() uint32 {
@@ -1261,7 +1323,7 @@ type RouterIncarnation struct {
 
 func (x *RouterIncarnation) Reset() {
 	*x = RouterIncarnation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1335,7 @@ func (x *RouterIncarnation) String() string {
 func (*RouterIncarnation) ProtoMessage() {}
 
 func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1348,7 @@ func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterIncarnation.ProtoReflect.Descriptor instead.
 func (*RouterIncarnation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RouterIncarnation) GetRouterId() uint32 {
@@ -1315,7 +1377,7 @@ type BlockList struct {
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlockList) GetBlocks() []*RelayedBlock {
@@ -1368,7 +1430,7 @@ type RelayedBlock struct {
 
 func (x *RelayedBlock) Reset() {
 	*x = RelayedBlock{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1442,7 @@ func (x *RelayedBlock) String() string {
 func (*RelayedBlock) ProtoMessage() {}
 
 func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1455,7 @@ func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBlock.ProtoReflect.Descriptor instead.
 func (*RelayedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayedBlock) GetIdentityId() uint32 {
@@ -1432,7 +1494,7 @@ type RouterConfig struct {
 
 func (x *RouterConfig) Reset() {
 	*x = RouterConfig{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1506,7 @@ func (x *RouterConfig) String() string {
 func (*RouterConfig) ProtoMessage() {}
 
 func (x *RouterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1519,7 @@ func (x *RouterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterConfig.ProtoReflect.Descriptor instead.
 func (*RouterConfig) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RouterConfig) GetIndex() uint64 {
@@ -1548,7 +1610,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1622,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1635,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllerInfo) GetId() uint32 {
@@ -1641,7 +1703,7 @@ type LinkPeer struct {
 
 func (x *LinkPeer) Reset() {
 	*x = LinkPeer{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1715,7 @@ func (x *LinkPeer) String() string {
 func (*LinkPeer) ProtoMessage() {}
 
 func (x *LinkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1728,7 @@ func (x *LinkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPeer.ProtoReflect.Descriptor instead.
 func (*LinkPeer) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkPeer) GetId() uint32 {
@@ -1730,7 +1792,7 @@ type HostedTerminator struct {
 
 func (x *HostedTerminator) Reset() {
 	*x = HostedTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1804,7 @@ func (x *HostedTerminator) String() string {
 func (*HostedTerminator) ProtoMessage() {}
 
 func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1817,7 @@ func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedTerminator.ProtoReflect.Descriptor instead.
 func (*HostedTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostedTerminator) GetServiceId() uint32 {
@@ -1832,7 +1894,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1906,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1919,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkReport) GetFull() bool {
@@ -1886,7 +1948,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1960,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1973,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkState) GetPeerId() uint32 {
@@ -1954,7 +2016,7 @@ type PresenceReport struct {
 
 func (x *PresenceReport) Reset() {
 	*x = PresenceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2028,7 @@ func (x *PresenceReport) String() string {
 func (*PresenceReport) ProtoMessage() {}
 
 func (x *PresenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2041,7 @@ func (x *PresenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceReport.ProtoReflect.Descriptor instead.
 func (*PresenceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PresenceReport) GetFull() bool {
@@ -2021,7 +2083,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2095,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2108,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Presence) GetServiceId() uint32 {
@@ -2131,7 +2193,7 @@ type DeviceReport struct {
 
 func (x *DeviceReport) Reset() {
 	*x = DeviceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2205,7 @@ func (x *DeviceReport) String() string {
 func (*DeviceReport) ProtoMessage() {}
 
 func (x *DeviceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2218,7 @@ func (x *DeviceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceReport.ProtoReflect.Descriptor instead.
 func (*DeviceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeviceReport) GetFull() bool {
@@ -2191,7 +2253,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2265,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2278,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeviceState) GetIdentityId() uint32 {
@@ -2280,7 +2342,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2354,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2367,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Device) GetIdentityId() uint32 {
@@ -2350,7 +2412,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2424,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2437,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoginRequest) GetDevice() *Device {
@@ -2460,7 +2522,7 @@ type LoginReply struct {
 
 func (x *LoginReply) Reset() {
 	*x = LoginReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2534,7 @@ func (x *LoginReply) String() string {
 func (*LoginReply) ProtoMessage() {}
 
 func (x *LoginReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2547,7 @@ func (x *LoginReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginReply.ProtoReflect.Descriptor instead.
 func (*LoginReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoginReply) GetToken() string {
@@ -2575,7 +2637,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2649,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2662,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Confirmation) GetSessionExpiryMs() int64 {
@@ -2641,7 +2703,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2715,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2728,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmRequest) GetSessions() []*SessionCheck {
@@ -2689,7 +2751,7 @@ type SessionCheck struct {
 
 func (x *SessionCheck) Reset() {
 	*x = SessionCheck{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2763,7 @@ func (x *SessionCheck) String() string {
 func (*SessionCheck) ProtoMessage() {}
 
 func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2776,7 @@ func (x *SessionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
 func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SessionCheck) GetDevice() *Device {
@@ -2749,7 +2811,7 @@ type ConfirmReply struct {
 
 func (x *ConfirmReply) Reset() {
 	*x = ConfirmReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2823,7 @@ func (x *ConfirmReply) String() string {
 func (*ConfirmReply) ProtoMessage() {}
 
 func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2836,7 @@ func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmReply.ProtoReflect.Descriptor instead.
 func (*ConfirmReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmReply) GetIndex() uint64 {
@@ -2801,7 +2863,7 @@ type SessionVerdict struct {
 
 func (x *SessionVerdict) Reset() {
 	*x = SessionVerdict{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2875,7 @@ func (x *SessionVerdict) String() string {
 func (*SessionVerdict) ProtoMessage() {}
 
 func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2888,7 @@ func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionVerdict.ProtoReflect.Descriptor instead.
 func (*SessionVerdict) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SessionVerdict) GetConfirmation() *Confirmation {
@@ -2855,7 +2917,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2929,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2942,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeysRequest) GetNonce() []byte {
@@ -2909,7 +2971,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2983,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2996,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeysReply) GetTime() *Signed {
@@ -2968,7 +3030,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3042,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3055,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupRequest) GetDevice() *Device {
@@ -3050,7 +3112,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3124,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3137,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LookupReply) GetIndex() uint64 {
@@ -3109,7 +3171,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3183,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3196,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -3156,7 +3218,7 @@ type ServiceEntry struct {
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3230,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3243,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -3231,7 +3293,7 @@ type DialRequest struct {
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3305,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3318,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -3317,7 +3379,7 @@ type DialReply struct {
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3391,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3404,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -3390,7 +3452,7 @@ type TicketRequest struct {
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3464,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3477,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -3437,7 +3499,7 @@ type TicketReply struct {
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3511,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3524,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -3499,7 +3561,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3573,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3586,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -3558,7 +3620,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3632,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3645,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -3607,7 +3669,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3681,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3694,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -3667,7 +3729,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3741,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3754,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -3719,7 +3781,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3793,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3806,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -3779,7 +3841,7 @@ type BindRequest struct {
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3853,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3866,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -3881,7 +3943,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3955,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +3968,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -3981,7 +4043,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4055,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4068,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -4083,7 +4145,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4157,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4170,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -4171,7 +4233,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4245,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4258,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -4261,7 +4323,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4335,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4348,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -4335,7 +4397,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4409,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4422,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -4392,7 +4454,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4466,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4479,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -4450,15 +4512,17 @@ func (x *Revoke) GetResumableSequences() []uint64 {
 
 // RevalidateRequest comes from an egress, with at most 4,096 accesses. It works at any lease age.
 type RevalidateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Accesses      []*Access              `protobuf:"bytes,1,rep,name=accesses,proto3" json:"accesses,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accesses []*Access              `protobuf:"bytes,1,rep,name=accesses,proto3" json:"accesses,omitempty"`
+	// Frames wait for the reply, so the request is scheduled as a dial.
+	IsAwaited     bool `protobuf:"varint,2,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4534,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4547,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -4491,6 +4555,13 @@ func (x *RevalidateRequest) GetAccesses() []*Access {
 		return x.Accesses
 	}
 	return nil
+}
+
+func (x *RevalidateRequest) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
+	}
+	return false
 }
 
 // RevalidateReply judges by the controller's own state, whatever Access.index is.
@@ -4509,7 +4580,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4592,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4605,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -4578,7 +4649,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4590,7 +4661,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4603,7 +4674,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -4631,7 +4702,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4714,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4727,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -4758,7 +4829,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUpJ\x04\b\n" +
-	"\x10\v\"\xb3\x03\n" +
+	"\x10\v\"\xe5\x03\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
 	"\n" +
@@ -4775,7 +4846,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"lost_links\x18\t \x03(\v2\x16.holdfast.wire.v1.LinkR\tlostLinks\x12\"\n" +
 	"\rhas_new_links\x18\n" +
-	" \x01(\bR\vhasNewLinks\"W\n" +
+	" \x01(\bR\vhasNewLinks\x120\n" +
+	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\":\n" +
+	"\n" +
+	"IndexRange\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"W\n" +
 	"\rServiceChange\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12'\n" +
@@ -5046,9 +5122,11 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12/\n" +
-	"\x13resumable_sequences\x18\x05 \x03(\x04R\x12resumableSequencesJ\x04\b\x02\x10\x03\"I\n" +
+	"\x13resumable_sequences\x18\x05 \x03(\x04R\x12resumableSequencesJ\x04\b\x02\x10\x03\"h\n" +
 	"\x11RevalidateRequest\x124\n" +
-	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\"\x81\x01\n" +
+	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\x81\x01\n" +
 	"\x0fRevalidateReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\x12\x15\n" +
@@ -5074,7 +5152,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_control_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouterMessage)(nil),     // 0: holdfast.wire.v1.RouterMessage
 	(*ControllerMessage)(nil), // 1: holdfast.wire.v1.ControllerMessage
@@ -5082,161 +5160,163 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*Heartbeat)(nil),         // 3: holdfast.wire.v1.Heartbeat
 	(*Status)(nil),            // 4: holdfast.wire.v1.Status
 	(*Changes)(nil),           // 5: holdfast.wire.v1.Changes
-	(*ServiceChange)(nil),     // 6: holdfast.wire.v1.ServiceChange
-	(*RouterIncarnation)(nil), // 7: holdfast.wire.v1.RouterIncarnation
-	(*BlockList)(nil),         // 8: holdfast.wire.v1.BlockList
-	(*RelayedBlock)(nil),      // 9: holdfast.wire.v1.RelayedBlock
-	(*RouterConfig)(nil),      // 10: holdfast.wire.v1.RouterConfig
-	(*ControllerInfo)(nil),    // 11: holdfast.wire.v1.ControllerInfo
-	(*LinkPeer)(nil),          // 12: holdfast.wire.v1.LinkPeer
-	(*HostedTerminator)(nil),  // 13: holdfast.wire.v1.HostedTerminator
-	(*LinkReport)(nil),        // 14: holdfast.wire.v1.LinkReport
-	(*LinkState)(nil),         // 15: holdfast.wire.v1.LinkState
-	(*PresenceReport)(nil),    // 16: holdfast.wire.v1.PresenceReport
-	(*Presence)(nil),          // 17: holdfast.wire.v1.Presence
-	(*DeviceReport)(nil),      // 18: holdfast.wire.v1.DeviceReport
-	(*DeviceState)(nil),       // 19: holdfast.wire.v1.DeviceState
-	(*Device)(nil),            // 20: holdfast.wire.v1.Device
-	(*LoginRequest)(nil),      // 21: holdfast.wire.v1.LoginRequest
-	(*LoginReply)(nil),        // 22: holdfast.wire.v1.LoginReply
-	(*Confirmation)(nil),      // 23: holdfast.wire.v1.Confirmation
-	(*ConfirmRequest)(nil),    // 24: holdfast.wire.v1.ConfirmRequest
-	(*SessionCheck)(nil),      // 25: holdfast.wire.v1.SessionCheck
-	(*ConfirmReply)(nil),      // 26: holdfast.wire.v1.ConfirmReply
-	(*SessionVerdict)(nil),    // 27: holdfast.wire.v1.SessionVerdict
-	(*KeysRequest)(nil),       // 28: holdfast.wire.v1.KeysRequest
-	(*KeysReply)(nil),         // 29: holdfast.wire.v1.KeysReply
-	(*LookupRequest)(nil),     // 30: holdfast.wire.v1.LookupRequest
-	(*LookupReply)(nil),       // 31: holdfast.wire.v1.LookupReply
-	(*ServiceView)(nil),       // 32: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 33: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 34: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 35: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 36: holdfast.wire.v1.TicketRequest
-	(*TicketReply)(nil),       // 37: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 38: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 39: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 40: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 41: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 42: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 43: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 44: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 45: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 46: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 47: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 48: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 49: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 50: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 51: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 52: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 53: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 54: holdfast.wire.v1.RenewReply
-	(*WitnessReport)(nil),     // 55: holdfast.wire.v1.WitnessReport
-	(*v1.Error)(nil),          // 56: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 57: holdfast.wire.v1.WitnessRequest
-	(*Beacon)(nil),            // 58: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 59: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 60: holdfast.wire.v1.ClusterEpoch
-	(*CertifiedKeySet)(nil),   // 61: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 62: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 63: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 64: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 65: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 66: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 67: holdfast.v1.ErrorCode
+	(*IndexRange)(nil),        // 6: holdfast.wire.v1.IndexRange
+	(*ServiceChange)(nil),     // 7: holdfast.wire.v1.ServiceChange
+	(*RouterIncarnation)(nil), // 8: holdfast.wire.v1.RouterIncarnation
+	(*BlockList)(nil),         // 9: holdfast.wire.v1.BlockList
+	(*RelayedBlock)(nil),      // 10: holdfast.wire.v1.RelayedBlock
+	(*RouterConfig)(nil),      // 11: holdfast.wire.v1.RouterConfig
+	(*ControllerInfo)(nil),    // 12: holdfast.wire.v1.ControllerInfo
+	(*LinkPeer)(nil),          // 13: holdfast.wire.v1.LinkPeer
+	(*HostedTerminator)(nil),  // 14: holdfast.wire.v1.HostedTerminator
+	(*LinkReport)(nil),        // 15: holdfast.wire.v1.LinkReport
+	(*LinkState)(nil),         // 16: holdfast.wire.v1.LinkState
+	(*PresenceReport)(nil),    // 17: holdfast.wire.v1.PresenceReport
+	(*Presence)(nil),          // 18: holdfast.wire.v1.Presence
+	(*DeviceReport)(nil),      // 19: holdfast.wire.v1.DeviceReport
+	(*DeviceState)(nil),       // 20: holdfast.wire.v1.DeviceState
+	(*Device)(nil),            // 21: holdfast.wire.v1.Device
+	(*LoginRequest)(nil),      // 22: holdfast.wire.v1.LoginRequest
+	(*LoginReply)(nil),        // 23: holdfast.wire.v1.LoginReply
+	(*Confirmation)(nil),      // 24: holdfast.wire.v1.Confirmation
+	(*ConfirmRequest)(nil),    // 25: holdfast.wire.v1.ConfirmRequest
+	(*SessionCheck)(nil),      // 26: holdfast.wire.v1.SessionCheck
+	(*ConfirmReply)(nil),      // 27: holdfast.wire.v1.ConfirmReply
+	(*SessionVerdict)(nil),    // 28: holdfast.wire.v1.SessionVerdict
+	(*KeysRequest)(nil),       // 29: holdfast.wire.v1.KeysRequest
+	(*KeysReply)(nil),         // 30: holdfast.wire.v1.KeysReply
+	(*LookupRequest)(nil),     // 31: holdfast.wire.v1.LookupRequest
+	(*LookupReply)(nil),       // 32: holdfast.wire.v1.LookupReply
+	(*ServiceView)(nil),       // 33: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 34: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 35: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 36: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 37: holdfast.wire.v1.TicketRequest
+	(*TicketReply)(nil),       // 38: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 39: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 40: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 41: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 42: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 43: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 44: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 45: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 46: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 47: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 48: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 49: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 50: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 51: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 52: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 53: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 54: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 55: holdfast.wire.v1.RenewReply
+	(*WitnessReport)(nil),     // 56: holdfast.wire.v1.WitnessReport
+	(*v1.Error)(nil),          // 57: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 58: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 59: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 60: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 61: holdfast.wire.v1.ClusterEpoch
+	(*CertifiedKeySet)(nil),   // 62: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 63: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 64: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 65: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 66: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 67: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 68: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
 	3,  // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
-	14, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
-	16, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
-	21, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	30, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	34, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	43, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	51, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	53, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	55, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	36, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	38, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	48, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
-	24, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
-	28, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	40, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	18, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
-	8,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	56, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	15, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
+	17, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
+	22, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	31, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	35, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	44, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	52, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	54, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	56, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	37, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	39, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	49, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	25, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
+	29, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	41, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	19, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
+	9,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	57, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	4,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	10, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	50, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	22, // 23: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	31, // 24: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	35, // 25: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	44, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	52, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	54, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	57, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	37, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	39, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	49, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	26, // 33: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	29, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	41, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	8,  // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	55, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	58, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	59, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	60, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	11, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	51, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	23, // 23: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	32, // 24: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	36, // 25: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	45, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	53, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	55, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	58, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	38, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	40, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	50, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	27, // 33: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	30, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	42, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	9,  // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	56, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	59, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	60, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	61, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	5,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	6,  // 42: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	7,  // 43: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	42, // 44: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	9,  // 45: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	11, // 46: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	12, // 47: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	13, // 48: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	15, // 49: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	17, // 50: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	19, // 51: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	20, // 52: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	58, // 53: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	31, // 54: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	61, // 55: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	23, // 56: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	25, // 57: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	20, // 58: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	27, // 59: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	23, // 60: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	56, // 61: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	62, // 62: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	61, // 63: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	20, // 64: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	33, // 65: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	20, // 66: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	23, // 67: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	63, // 68: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	64, // 69: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	63, // 70: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	64, // 71: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	65, // 72: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	42, // 73: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	64, // 74: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	20, // 75: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	66, // 76: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	20, // 77: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	45, // 78: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	46, // 79: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	67, // 80: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	46, // 81: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	47, // 82: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	50, // 83: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	45, // 84: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	20, // 85: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	7,  // 42: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	8,  // 43: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	43, // 44: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	6,  // 45: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	10, // 46: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	12, // 47: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	13, // 48: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	14, // 49: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	16, // 50: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	18, // 51: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	20, // 52: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	21, // 53: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	59, // 54: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	32, // 55: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	62, // 56: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	24, // 57: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	26, // 58: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	21, // 59: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	28, // 60: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	24, // 61: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	57, // 62: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	63, // 63: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	62, // 64: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	21, // 65: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	34, // 66: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	21, // 67: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	24, // 68: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	64, // 69: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	65, // 70: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	64, // 71: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	65, // 72: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	66, // 73: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	43, // 74: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	65, // 75: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	21, // 76: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	67, // 77: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	21, // 78: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	46, // 79: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	47, // 80: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	68, // 81: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	47, // 82: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	48, // 83: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	51, // 84: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	46, // 85: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	21, // 86: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5293,7 +5373,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,28 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// A cluster epoch's ID is epochRandomSize random bytes, then 4 bytes for each
+// survivor. The signature so covers who may follow the epoch.
+const epochRandomSize = 16
+
+// IsSurvivor reports whether the forced recovery that started epoch has named controller.
+func IsSurvivor(epoch *wirev1.ClusterEpoch, controller ids.Controller) bool {
+	for survivor := range slices.Chunk(epoch.Id[min(epochRandomSize, len(epoch.Id)):], 4) {
+		if len(survivor) == 4 && ids.Controller(binary.BigEndian.Uint32(survivor)) == controller {
+			return true
+		}
+	}
+	return false
+}
+
+// ContainsIndex reports whether index is in indexes, which may be nil.
+func ContainsIndex(indexes *wirev1.IndexRange, index uint64) bool {
+	return indexes.GetAfter() < index && index < indexes.GetBefore()
+}
