@@ -76,9 +76,10 @@ type Attachment struct {
 	// beacon is from the last Welcome, which arrived at beaconAt on Config.Clock.
 	beacon   *wirev1.Beacon
 	beaconAt clock.Instant
-	// isDraining and hasController are from the last Welcome. needsController
+	// isDraining, isIsolated and hasController are from the last Welcome. needsController
 	// says that a request that cannot wait has failed for want of one.
-	isDraining, hasController, needsController bool
+	isDraining, isIsolated, hasController, needsController bool
+	forwarding                                             forwardingCheck
 	// trial spaces the resolves that test a better router before it becomes the ingress.
 	trial          retry
 	hasPassedTrial bool
@@ -211,6 +212,9 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 
 func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome *wirev1.Welcome) {
 	m := a.machine
+	if requestID != 0 {
+		a.forwarding.pingedAt = 0
+	}
 	if requestID != 0 && requestID == a.pingID {
 		a.pingID = 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
@@ -230,6 +234,7 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		a.router.handshakeCount = 0
 	}
 	a.isDraining = welcome.GetDraining()
+	a.isIsolated = welcome.GetIsIsolated()
 	a.hasController = welcome.GetHasController()
 	a.needsController = a.needsController && !a.hasController
 	if welcome.GetBeacon() != nil {

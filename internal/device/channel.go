@@ -27,6 +27,8 @@ type Channel struct {
 	// lostAt is when the stream lost a circuit on which it was answered, or 0.
 	lostAt clock.Instant
 
+	// overdueAt is when an answer became overdue on this circuit, with nothing received since, or 0.
+	overdueAt clock.Instant
 	// These describe the last circuit that was answered.
 	ingress         *router
 	path            protocol.Path
@@ -95,6 +97,7 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	c.number = a.lastChannel
 	c.attachedAt = now
 	c.failedRoutes = 0
+	c.overdueAt = 0
 	c.isAnswered = false
 	if a.isSuspect {
 		a.expect(now)
@@ -163,6 +166,7 @@ func (c *Channel) HandleAccept(clock.Instant) {
 func (c *Channel) HandleOverdue(now clock.Instant) {
 	if c.attachment != nil {
 		c.attachment.expect(now)
+		c.checkForwarding(now)
 	}
 }
 
@@ -205,6 +209,7 @@ func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags p
 		c.burstLength = 0
 	}
 	c.receivedAt = now
+	c.recordForwarding(now)
 	c.burstLength = min(c.burstLength+1, minBurstLength)
 	c.stream.HandleSegment(now, route, flags, segment)
 	c.scheduleCheck(now)
@@ -246,6 +251,7 @@ func (c *Channel) handleTimer(now clock.Instant) {
 
 func (c *Channel) handleRouteFailed(now clock.Instant, route protocol.Route) {
 	const bothRoutes = 1<<protocol.RouteFirst | 1<<protocol.RouteSecond
+	c.recordForwarding(now)
 	hadRoute := c.failedRoutes&bothRoutes != bothRoutes
 	c.failedRoutes |= 1 << route
 	if route == protocol.RouteBoth {

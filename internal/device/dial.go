@@ -57,7 +57,7 @@ type dial struct {
 	timer clock.Timer
 	// isSilent says that the answer to the open of channel is overdue.
 	isSilent bool
-	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have.
+	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
 	excluded    []ids.Binding
 	awaitsOffer bool
 	// denialCount counts the denials that a new token or offer might cure, and timeoutCount the unanswered opens.
@@ -100,12 +100,25 @@ func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channe
 	m.start(now)
 	d := &dial{DialRequest: request, target: m.findTarget(request.Service), startedAt: now, done: done}
 	d.timer.Fire = d.handleTimeout
+	d.awaitsOffer = m.canOpen() && d.shouldResolveFirst(now)
 	if !m.canOpen() || !d.target.isAuthorized() || !d.tryOpen(now) {
 		d.target.addWaiting(d)
 		m.invalidate(now)
 	}
 	m.finishInput(now)
 	return d.cancel
+}
+
+// shouldResolveFirst reports whether the ingress must answer before it gets the early data. If it has failed
+// together with the listener, the dial can then take another of each, and does not end in OUTCOME_UNKNOWN.
+// That costs a round trip to the ingress, so it is done only where that is short. See journal/region-loss.md.
+func (d *dial) shouldResolveFirst(now clock.Instant) bool {
+	t := d.target
+	s := &t.machine.selection
+	hasAlternatives := len(t.offered) > 1 && len(s.routers) > 1
+	isIngressNear := s.ingress.detector.Latency.Minimum() <= 2*nearRoundTrip
+	isIngressUnproven := now.Sub(s.ingress.detector.ReceivedAt()) > overdueMargin
+	return len(d.EarlyData) > 0 && hasAlternatives && isIngressNear && isIngressUnproven && t.retry.err == nil
 }
 
 func (d *dial) cancel(now clock.Instant, cause error) {

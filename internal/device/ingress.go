@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/liveness"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -21,7 +22,7 @@ const (
 	lingerTime = 5 * time.Second
 )
 
-var errUnsuitable = errors.New("the router is draining, forbidden or without a controller")
+var errUnsuitable = errors.New("the router is draining, forbidden, isolated or without a controller")
 
 // selection holds the routers, and the one that is the ingress.
 type selection struct {
@@ -41,6 +42,9 @@ type selection struct {
 	reconnectAt, surveyAt clock.Instant
 	// forbiddenAt is when policy last refused a router, or 0.
 	forbiddenAt clock.Instant
+	// returnAt follows a move from a stalled ingress, by returnBackoff. Until then the device makes no other such move, and does not return.
+	returnAt      clock.Instant
+	returnBackoff liveness.Backoff
 	// trialService is the service of the last accepted dial.
 	trialService string
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
@@ -82,7 +86,7 @@ func (m *Machine) Roam(now clock.Instant, name string, done func(error)) Cancel 
 // A router that is in use may lose its controllers, because its cache still serves.
 func (a *Attachment) isHealthy(now clock.Instant) bool {
 	m := a.machine
-	if a.state != stateReady || a.isDraining || !m.hasReached(now, a.router.forbidden.backgroundAt) {
+	if a.state != stateReady || a.isDraining || !a.isForwarding(now) || !m.hasReached(now, a.router.forbidden.backgroundAt) {
 		return false
 	}
 	if a.isSuspect && (a.isAwaited || (a.channels.Len()+a.bindingCount > 0 && m.hasReached(now, a.suspectAt.Add(settleTime)))) {
@@ -148,7 +152,7 @@ func (m *Machine) selectIngress(now clock.Instant) *Attachment {
 	case current.isHealthy(now):
 		// The router confirms the session and fetches its tickets meanwhile.
 		best.presentToken()
-		if !best.hasController || best.isSuspect || !m.hasReached(now, best.healthyAt.Add(settleTime)) || !m.runTrial(now, best) {
+		if !best.hasController || best.isSuspect || !m.hasReached(now, max(best.healthyAt.Add(settleTime), s.returnAt)) || !m.runTrial(now, best) {
 			return nil
 		}
 	case current.isSuspect && best.detector.ReceivedAt() < current.suspectAt:
@@ -206,6 +210,7 @@ func (m *Machine) adoptIngress(now clock.Instant, next *Attachment) {
 	s.hasHadIngress = true
 	m.config.Logger.Info("connected to router", "router", next.router.Name)
 	if previous != nil {
+		m.delayReturn(now, previous)
 		for _, pending := range previous.requests.Select(func(pending *request) bool { return pending.followsIngress }) {
 			previous.finishRequest(now, pending, nil, errMoved)
 		}

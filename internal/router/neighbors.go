@@ -64,19 +64,33 @@ func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []
 		})
 		if shouldDial {
 			startedAt := time.Now()
-			config := r.credentials.Credentials().ClientTLS(protocol.Link, pki.RoleRouter)
-			secured, err := transport.DialTLS(ctx, r.network, addresses[attempt%len(addresses)], config)
-			if err == nil {
-				err = r.serveLink(secured, peer)
-			}
-			if err != nil {
-				r.logger.Debug("link is not established", "peer_id", peer, "error", err)
-			} else if time.Since(startedAt) > protocol.CloseTimeout {
+			if r.dialLink(ctx, peer, addresses[attempt%len(addresses)]) && time.Since(startedAt) > protocol.CloseTimeout {
 				backoff.Reset()
 			}
 		}
 		backoff.Wait(ctx)
 	}
+}
+
+// dialDirectLink makes one attempt at a link to an edge router, in the background.
+func (r *Router) dialDirectLink(peer ids.Router, address string) {
+	go func() {
+		ctx, cancel := context.WithTimeout(r.ctx, protocol.CloseTimeout)
+		defer cancel()
+		r.dialLink(ctx, peer, address)
+	}()
+}
+
+// dialLink returns when the link ends, and whether it was established. ctx bounds only the handshake.
+func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) (wasEstablished bool) {
+	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Credentials().ClientTLS(protocol.Link, pki.RoleRouter))
+	if err == nil {
+		err = r.serveLink(secured, peer)
+	}
+	if err != nil {
+		r.logger.Debug("link is not established", "peer_id", peer, "error", err)
+	}
+	return err == nil
 }
 
 // serveLink returns when the connection ends, with an error if it was refused. expected is 0 for any neighbor.

@@ -115,7 +115,7 @@ func Start(options Options) (*Router, error) {
 	r.node = node.New(clock.ReadProcessClock(), node.Options{
 		Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(),
 		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
-		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig,
+		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
 	})
 	r.node.Timers.MeasureGrace = admission.MeasureGrace
 	r.runStep(nil, func(now clock.Instant) {

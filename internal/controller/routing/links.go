@@ -212,6 +212,7 @@ func (n *Network) refreshCoreLink(a, b *routerState) {
 func (n *Network) refreshRouter(router *routerState) {
 	next := &reachability{alive: router.reporter != nil || n.inferIncarnation(router), isSuspect: router.failure.isSuspect}
 	next.incarnation = router.incarnation
+	next.address = router.address
 	previous := router.reachability.Load()
 	if previous.alive && !next.alive {
 		n.retainTerminators(router)

@@ -26,6 +26,7 @@ type reachability struct {
 	// isSuspect means that the router is silent, and that a neighbor has lost its link to it.
 	isSuspect   bool
 	incarnation ids.Incarnation
+	address     string
 	// uplinks is empty for a transit router.
 	uplinks []uplink
 	// retainedUplinks is the last nonempty uplinks while the router's terminators are retained.

@@ -94,8 +94,18 @@ func (f *routeFinder) findEntry(key routeKey, hints constraints) *wirev1.RouteEn
 	entry := &wirev1.RouteEntry{Key: &wirev1.RouteKey{First: uint32(key.first), Second: uint32(key.second)}, Routes: make([]*wirev1.Route, len(paths))}
 	for i := range paths {
 		entry.Routes[i] = paths[i].newRoute()
+		entry.Routes[i].EgressAddress = f.findDirectAddress(f.graph.nodes[paths[i].egress()])
 	}
 	return entry
+}
+
+// findDirectAddress returns the address of egress if it may share a site with the ingress, and otherwise "".
+func (f *routeFinder) findDirectAddress(egress *node) string {
+	areEdgeRouters := !f.ingress.isTransit() && egress.coreIndex < 0
+	if !areEdgeRouters || egress == f.ingress.node || egress.region != f.ingress.region {
+		return ""
+	}
+	return egress.state.reachability.Load().address
 }
 
 // FindRoutes returns an entry for each key of request.

@@ -55,7 +55,7 @@ func (r *router) startNode(now clock.Instant) {
 	r.node = node.New(now, node.Options{
 		Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
 		Address: r.name, Clock: r, State: r.disk, Random: r.newRandom(), Logger: r.newLogger(),
-		DisableTicketCache: r.isCacheOff, Observer: r.observeEvent, HandleConfig: r.handleConfig,
+		DisableTicketCache: r.isCacheOff, Observer: r.observeEvent, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
 	})
 	r.timers = &r.node.Timers
 	r.advance = r.node.Advance
@@ -116,6 +116,13 @@ func (r *router) maintainLink(neighbor *router, backoff *liveness.Backoff) {
 	}
 	serve := func(now clock.Instant, conn *connection) { r.serveLink(now, conn, retry) }
 	dialer{from: r.process, to: neighbor.process, timeout: routerConnectTimeout, handleConnected: serve, handleFailure: retry}.sendSYN(0)
+}
+
+func (r *router) dialDirectLink(peer ids.Router, _ string) {
+	r.counts["direct link attempts"]++
+	ignore := func(clock.Instant, error) {}
+	serve := func(now clock.Instant, conn *connection) { r.serveLink(now, conn, ignore) }
+	dialer{from: r.process, to: r.routers[peer-1].process, timeout: routerConnectTimeout, handleConnected: serve, handleFailure: ignore}.sendSYN(0)
 }
 
 // serveLink calls done when the connection ends, with an error if it was refused.

@@ -72,7 +72,7 @@ func failOneRouterAtATime(w *world, period time.Duration) {
 	w.scheduleFaults(period, w.random.IntN(2), w.replaceListener)
 	for start := time.Duration(0); start+slot <= period; start += slot {
 		w.schedule(start, func() {
-			w.scheduleFaults(slot*2/3, 1, w.stopRouter, w.stopRouter, w.cutTCPConnection, w.resetConnection, w.drainRouter)
+			w.scheduleFaults(slot*2/3, 1, w.stopRouter, w.stopRouter, w.cutTCPConnection, w.cutConnection, w.cutLinks, w.resetConnection, w.drainRouter)
 		})
 	}
 }
@@ -85,7 +85,7 @@ func failEverything(w *world, period time.Duration) {
 		w.stopController, w.isolateController, w.cutControl, w.strandRouter, w.removeSomeController, w.splitRegions,
 		w.stopRouter, w.stopRouter, w.stopRouter, w.stopDevice, w.stopDevice, w.cutProcess, w.cutConnection, w.cutConnection,
 		w.degradeConnection, w.degradeConnection, w.resetConnection, w.revokePermission, w.revokePermission, w.blockDevice,
-		w.replaceListener, w.drainRouter, w.delayControl)
+		w.replaceListener, w.drainRouter, w.delayControl, w.cutSite, w.cutLinks)
 }
 
 // outlastLimits revokes permissions behind the back of some routers, for longer than both limits.

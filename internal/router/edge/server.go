@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
+	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -36,6 +37,7 @@ const (
 // Options configures a Server.
 type Options struct {
 	Pool    *controllers.Pool
+	Links   *link.Table
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
 }
@@ -51,6 +53,7 @@ type account struct {
 type Server struct {
 	*machine.Environment
 	pool    *controllers.Pool
+	links   *link.Table
 	ingress *ingress.Ingress
 	egress  *egress.Egress
 
@@ -72,7 +75,7 @@ type Server struct {
 // NewServer returns a Server with no connections.
 func NewServer(now clock.Instant, environment *machine.Environment, options Options) *Server {
 	s := &Server{
-		Environment: environment, pool: options.Pool, ingress: options.Ingress, egress: options.Egress,
+		Environment: environment, pool: options.Pool, links: options.Links, ingress: options.Ingress, egress: options.Egress,
 		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}, sweptAt: now,
 	}
 	s.reportTimer.Fire = s.reportChanges
@@ -145,7 +148,7 @@ func (s *Server) newWelcome() *wirev1.Welcome {
 	summary := s.pool.Summarize()
 	return &wirev1.Welcome{
 		Beacon: summary.Beacon, Draining: s.pool.Config().GetDraining(), HasController: summary.IsAvailable,
-		ViewIndex: summary.ViewIndex, DirectoryDigest: summary.DirectoryDigest,
+		ViewIndex: summary.ViewIndex, DirectoryDigest: summary.DirectoryDigest, IsIsolated: s.links.IsIsolated(),
 	}
 }
 
@@ -153,14 +156,14 @@ func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
 	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Welcome{Welcome: welcome}}
 }
 
-// Announce tells every device of the first beacon, of a controller's return and of draining, and those that watch of a new view index.
+// Announce tells every device of the first beacon, of a controller's return, of draining and of isolation, and those that watch of a new view index.
 func (s *Server) Announce() {
 	welcome := s.newWelcome()
 	// A device does not start to use a router that it believes to have no controller.
 	hasGainedController := welcome.HasController && !s.hadController
 	s.hadController = welcome.HasController
 	concernsAll := hasGainedController || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
-		welcome.HasController && !s.announced.HasController
+		welcome.HasController && !s.announced.HasController || welcome.IsIsolated != s.announced.IsIsolated
 	s.announced.HasController = welcome.HasController
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
 		return

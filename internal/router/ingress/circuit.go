@@ -116,6 +116,12 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	if channel.IsRepeat {
 		flags |= protocol.FlagRepair
 	}
+	if flags&protocol.FlagRepair != 0 {
+		t.links.ProbeLinks(now)
+	}
+	if t.links.IsCutOff() {
+		t.useDirectLinks(now, entry)
+	}
 	index := entry.selectRoute(now, preferred)
 	if isRouteTest := channel.IsOpen && channel.Route != protocol.RouteBoth; isRouteTest && entry.routes[preferred].path.Len() > 0 {
 		index = preferred

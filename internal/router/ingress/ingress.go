@@ -31,6 +31,8 @@ type Options struct {
 	DisableCache bool
 	// Observer may be nil.
 	Observer Observer
+	// DialRouter starts one attempt at a link to peer, and must not block.
+	DialRouter func(peer ids.Router, address string)
 }
 
 // Stats counts what an Ingress holds and has done.
@@ -69,6 +71,7 @@ type Ingress struct {
 	linksSettleAt clock.Instant
 	// uncachedChangeAt is when a controller last announced the listeners of a service that services lacked.
 	uncachedChangeAt clock.Instant
+	direct           directLinks
 
 	sessionChecks   *controllers.Batcher[*Client]
 	ticketRefreshes *controllers.Batcher[*service]
@@ -89,6 +92,7 @@ func New(now clock.Instant, environment *machine.Environment, options Options) *
 	if t.observer == nil {
 		t.observer = func(Event) {}
 	}
+	t.direct = directLinks{dial: options.DialRouter, addresses: map[ids.Router]string{}, attempts: map[ids.Router]*directAttempt{}}
 	t.ownership.timer.Fire = t.sendReports
 	t.ownership.backoff = liveness.Backoff{Min: protocol.ReportInterval, Max: protocol.CloseTimeout}
 	t.sessionChecks = t.newSessionBatcher()
@@ -120,6 +124,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 // controller it also refreshes every ticket, since news of hosts was missed.
 func (t *Ingress) HandleAvailability(now clock.Instant) {
 	t.superviseOwner(now)
+	t.superviseDirectRoutes(now)
 	isAvailable := t.pool.IsAvailable()
 	if isAvailable && !t.wasAvailable {
 		for _, cached := range t.services.Values() {

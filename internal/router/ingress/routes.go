@@ -40,6 +40,8 @@ type route struct {
 	probeBinding ids.Binding
 	// downUntil is when the route is used again although nothing has arrived on it.
 	downUntil clock.Instant
+	// displaced is nil unless path is a direct link. It is the controller's route, which returns when that link ends.
+	displaced *route
 }
 
 func (r *route) isUsable(now clock.Instant) bool { return r.path.Len() > 0 && now >= r.downUntil }
@@ -125,6 +127,7 @@ func (t *Ingress) releaseRoutes(entry *routeEntry, user *listener) {
 // storeRoutes applies a controller's entries. Those that come with a ticket replace only an entry that lacks a working route.
 func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, wasRequested bool) {
 	for _, received := range entries {
+		t.direct.storeAddresses(received.Routes)
 		entry := t.routeEntries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
 		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil)) {
 			t.replaceRoutes(now, entry, received.Routes)
@@ -178,6 +181,10 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 	// replaces it: that controller may see less of the network than this router reaches.
 	replaceWhere(func(current *route, _ route) bool { return !current.isUsable(now) })
 	replaceWhere(func(*route, route) bool { return true })
+	t.announceEntry(now, entry)
+}
+
+func (t *Ingress) announceEntry(now clock.Instant, entry *routeEntry) {
 	for _, user := range entry.users.Values() {
 		t.announceRoutes(now, user)
 	}
@@ -252,8 +259,10 @@ func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	if state.Up {
 		t.avoidedHops.Delete(hop)
 	} else {
+		t.restoreDisplacedRoutes(now, hop.To)
 		t.failHop(now, hop)
 	}
+	t.superviseDirectRoutes(now)
 }
 
 func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {

@@ -38,6 +38,9 @@ type Table struct {
 	peers          map[ids.Router]*wirev1.LinkPeer
 	links          ordered.Map[ids.Router, *Link]
 	forwardedCount uint64
+	// hasController is from the last SetControllerAvailability. cutOffAt is when IsCutOff was last found true.
+	hasController bool
+	cutOffAt      clock.Instant
 	// localFrames waits for DeliverLocalFrames, so that Send never calls the handler.
 	// Entries beyond its length keep their buffers for reuse.
 	localFrames []localFrame
@@ -60,7 +63,7 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 		t.peers[ids.Router(peer.Id)] = peer
 	}
 	for _, link := range t.links.CloneValues() {
-		if !bytes.Equal(t.peers[link.peer].GetPublicKey(), previous[link.peer].GetPublicKey()) {
+		if config == nil || !bytes.Equal(t.peers[link.peer].GetPublicKey(), previous[link.peer].GetPublicKey()) {
 			t.Remove(now, link)
 		}
 	}
@@ -69,7 +72,9 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 // Add starts a link over conn, whose other end has proved publicKey. It replaces an earlier link to peer.
 func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn protocol.Conn) (*Link, error) {
 	configured := t.peers[peer]
-	if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
+	if isDirect := configured == nil && t.IsCutOff(); isDirect {
+		t.cutOffAt = now
+	} else if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
 		return nil, fmt.Errorf("router_id=%d with this key is not a configured neighbor", peer)
 	}
 	if previous := t.links.Get(peer); previous != nil {
@@ -218,11 +223,11 @@ func (t *Table) DeliverLocalFrames(now clock.Instant) {
 	}
 }
 
-// ListUp returns the state of every link that is up.
+// ListUp returns the state of every link to a configured neighbor that is up.
 func (t *Table) ListUp() []*wirev1.LinkState {
 	var states []*wirev1.LinkState
 	for _, link := range t.links.Values() {
-		if link.isUp {
+		if link.isUp && t.IsNeighbor(link.peer) {
 			states = append(states, link.describe())
 		}
 	}

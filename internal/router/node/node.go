@@ -38,6 +38,8 @@ type Options struct {
 	// HandleConfig receives each configuration after the Node has applied it, and
 	// whether it is the current one. config is nil when the cluster removes the router.
 	HandleConfig func(config *wirev1.RouterConfig, isCurrent bool)
+	// DialRouter is as in ingress.Options.
+	DialRouter func(peer ids.Router, address string)
 }
 
 // Node is one start of a router. It is not safe for concurrent use. Its owner calls
@@ -63,9 +65,11 @@ func New(now clock.Instant, options Options) *Node {
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
 	n.Links = link.NewTable(environment, handler{n})
-	n.Ingress = ingress.New(now, environment, ingress.Options{Pool: n.Pool, Links: n.Links, DisableCache: options.DisableTicketCache, Observer: options.Observer})
+	n.Ingress = ingress.New(now, environment, ingress.Options{
+		Pool: n.Pool, Links: n.Links, DisableCache: options.DisableTicketCache, Observer: options.Observer, DialRouter: options.DialRouter,
+	})
 	n.Egress = egress.New(now, environment, egress.Options{Pool: n.Pool, Links: n.Links, ClusterID: options.ClusterID, ExchangeKey: options.ExchangeKey})
-	n.Devices = edge.NewServer(now, environment, edge.Options{Pool: n.Pool, Ingress: n.Ingress, Egress: n.Egress})
+	n.Devices = edge.NewServer(now, environment, edge.Options{Pool: n.Pool, Links: n.Links, Ingress: n.Ingress, Egress: n.Egress})
 	n.Links.Configure(now, options.State.Config())
 	return n
 }
@@ -93,8 +97,11 @@ func (h handler) HandleFrame(now clock.Instant, flags protocol.Flags, header *pr
 }
 
 func (h handler) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
-	h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
+	if !state.Up || h.Links.IsNeighbor(ids.Router(state.PeerId)) {
+		h.Pool.Broadcast(protocol.FlagUrgent, newLinkMessage(&wirev1.LinkReport{Links: []*wirev1.LinkState{state}}))
+	}
 	h.Ingress.HandleLinkState(now, state)
+	h.Devices.Announce()
 }
 
 func newLinkMessage(report *wirev1.LinkReport) *wirev1.RouterMessage {
@@ -123,6 +130,7 @@ func (h handler) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 }
 
 func (h handler) HandleAvailability(now clock.Instant) {
+	h.Links.SetControllerAvailability(now, h.Pool.IsAvailable())
 	h.Ingress.HandleAvailability(now)
 	h.Devices.Announce()
 }

@@ -646,6 +646,8 @@ type Welcome struct {
 	DirectoryDigest uint64 `protobuf:"fixed64,4,opt,name=directory_digest,json=directoryDigest,proto3" json:"directory_digest,omitempty"`
 	// Whether the router reaches a ready controller.
 	HasController bool `protobuf:"varint,5,opt,name=has_controller,json=hasController,proto3" json:"has_controller,omitempty"`
+	// The router has neighbors, and no link to any of them is up.
+	IsIsolated    bool `protobuf:"varint,6,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,13 @@ func (x *Welcome) GetDirectoryDigest() uint64 {
 func (x *Welcome) GetHasController() bool {
 	if x != nil {
 		return x.HasController
+	}
+	return false
+}
+
+func (x *Welcome) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
 	}
 	return false
 }
@@ -1385,14 +1394,16 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04Ping\x12!\n" +
 	"\fkeepalive_ms\x18\x01 \x01(\rR\vkeepaliveMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
-	"\x05watch\x18\x03 \x01(\bR\x05watch\"\xc8\x01\n" +
+	"\x05watch\x18\x03 \x01(\bR\x05watch\"\xe9\x01\n" +
 	"\aWelcome\x120\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x18.holdfast.wire.v1.BeaconR\x06beacon\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
 	"\n" +
 	"view_index\x18\x03 \x01(\x04R\tviewIndex\x12)\n" +
 	"\x10directory_digest\x18\x04 \x01(\x06R\x0fdirectoryDigest\x12%\n" +
-	"\x0ehas_controller\x18\x05 \x01(\bR\rhasController\"\x1f\n" +
+	"\x0ehas_controller\x18\x05 \x01(\bR\rhasController\x12\x1f\n" +
+	"\vis_isolated\x18\x06 \x01(\bR\n" +
+	"isIsolated\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"y\n" +
 	"\aResolve\x12\x18\n" +

@@ -330,6 +330,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.ViewIndex = m.ViewIndex
 	r.DirectoryDigest = m.DirectoryDigest
 	r.HasController = m.HasController
+	r.IsIsolated = m.IsIsolated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1325,6 +1326,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		return false
 	}
 	if this.HasController != that.HasController {
+		return false
+	}
+	if this.IsIsolated != that.IsIsolated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2430,6 +2434,16 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIsolated {
+		i--
+		if m.IsIsolated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasController {
 		i--
 		if m.HasController {
@@ -3498,6 +3512,9 @@ func (m *Welcome) SizeVT() (n int) {
 		n += 9
 	}
 	if m.HasController {
+		n += 2
+	}
+	if m.IsIsolated {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5232,6 +5249,26 @@ func (m *Welcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasController = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIsolated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIsolated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

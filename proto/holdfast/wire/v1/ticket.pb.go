@@ -886,9 +886,11 @@ func (x *RouteEntry) GetRoutes() []*Route {
 
 // Route lists router IDs, ingress first. It has one router if the ingress is the egress.
 type Route struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routers       []uint32               `protobuf:"varint,1,rep,packed,name=routers,proto3" json:"routers,omitempty"`
-	RoundTripUs   uint32                 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Routers     []uint32               `protobuf:"varint,1,rep,packed,name=routers,proto3" json:"routers,omitempty"`
+	RoundTripUs uint32                 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// From a controller, if both ends are edge routers of one region: where the ingress may open a direct link.
+	EgressAddress string `protobuf:"bytes,3,opt,name=egress_address,json=egressAddress,proto3" json:"egress_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +937,13 @@ func (x *Route) GetRoundTripUs() uint32 {
 		return x.RoundTripUs
 	}
 	return 0
+}
+
+func (x *Route) GetEgressAddress() string {
+	if x != nil {
+		return x.EgressAddress
+	}
+	return ""
 }
 
 var File_holdfast_wire_v1_ticket_proto protoreflect.FileDescriptor
@@ -1013,10 +1022,11 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
 	"RouteEntry\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.RouteKeyR\x03key\x12/\n" +
-	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\"E\n" +
+	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\"l\n" +
 	"\x05Route\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\rR\arouters\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUsBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12%\n" +
+	"\x0eegress_address\x18\x03 \x01(\tR\regressAddressBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_ticket_proto_rawDescOnce sync.Once

@@ -348,6 +348,7 @@ func (m *Route) CloneVT() *Route {
 	}
 	r := new(Route)
 	r.RoundTripUs = m.RoundTripUs
+	r.EgressAddress = m.EgressAddress
 	if rhs := m.Routers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -784,6 +785,9 @@ func (this *Route) EqualVT(that *Route) bool {
 		}
 	}
 	if this.RoundTripUs != that.RoundTripUs {
+		return false
+	}
+	if this.EgressAddress != that.EgressAddress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1558,6 +1562,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EgressAddress) > 0 {
+		i -= len(m.EgressAddress)
+		copy(dAtA[i:], m.EgressAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EgressAddress)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.RoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
 		i--
@@ -1901,6 +1912,10 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.RoundTripUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
+	}
+	l = len(m.EgressAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3959,6 +3974,38 @@ func (m *Route) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EgressAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EgressAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,57 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
+)
+
+// IsNeighbor reports whether the configuration lists peer. A link to any other router is a direct link.
+func (t *Table) IsNeighbor(peer ids.Router) bool { return t.peers[peer] != nil }
+
+// IsIsolated reports whether the router has neighbors, and no link to any of them is up.
+func (t *Table) IsIsolated() bool {
+	return len(t.peers) > 0 && !slices.ContainsFunc(t.links.Values(), func(link *Link) bool { return link.isUp && t.IsNeighbor(link.peer) })
+}
+
+// IsCutOff reports whether this is an edge router that reaches neither a neighbor nor a controller. Only then
+// does it accept a direct link, for which a certificate suffices: the egress still verifies each open's pass.
+func (t *Table) IsCutOff() bool { return !t.isTransit && !t.hasController && t.IsIsolated() }
+
+// SetControllerAvailability is called at each heartbeat, and when hasController changes. It closes
+// the direct links protocol.CloseTimeout after the router's return, when their routes have been replaced.
+func (t *Table) SetControllerAvailability(now clock.Instant, hasController bool) {
+	if t.hasController && !hasController {
+		t.ProbeLinks(now)
+	}
+	t.hasController = hasController
+	if t.IsCutOff() {
+		t.cutOffAt = now
+	} else if now.Sub(t.cutOffAt) >= protocol.CloseTimeout {
+		for _, direct := range t.links.Select(func(link *Link) bool { return !t.IsNeighbor(link.peer) }) {
+			t.Remove(now, direct)
+		}
+	}
+}
+
+// ProbeLinks tests the silent links of an edge router, after a sign that its line may have failed.
+func (t *Table) ProbeLinks(now clock.Instant) {
+	if t.isTransit {
+		return
+	}
+	for _, link := range t.links.Values() {
+		link.detector.Expect(max(now, link.detector.ReceivedAt().Add(edgeTimers.MinMargin)))
+		t.Timers.ScheduleBy(&link.timer, link.detector.Deadline())
+	}
+}
+
+// FindRoundTrip returns the round trip of the link to peer, if that is up.
+func (t *Table) FindRoundTrip(peer ids.Router) (roundTrip time.Duration, isUp bool) {
+	if link := t.links.Get(peer); link != nil && link.isUp {
+		return link.roundTrip, true
+	}
+	return 0, false
+}
