@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 )
 
 const (
@@ -52,6 +53,14 @@ type gate struct {
 
 // processGate is global, because the poller and the run queue are.
 var processGate = gate{roundCredit: creditPerProcessor * runtime.GOMAXPROCS(0), awaitRound: awaitRound}
+
+// awaitRound takes the paths of received data: the event loop for frames, and Go's poller and run queue for the rest.
+func awaitRound() {
+	served := make(chan struct{})
+	eventloop.NewTask(func() { close(served) }).Schedule()
+	<-served
+	awaitRuntimeRound()
+}
 
 // Wait returns nil when the caller may start new work. Callers are admitted in
 // their order of arrival. It fails with OVERLOADED after timeout, or with the error of ctx.

@@ -4,5 +4,5 @@ package admission
 
 import "runtime"
 
-// awaitRound passes through the run queue.
-func awaitRound() { runtime.Gosched() }
+// awaitRuntimeRound passes through the run queue.
+func awaitRuntimeRound() { runtime.Gosched() }

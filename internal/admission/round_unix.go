@@ -27,9 +27,9 @@ var openRoundPipe = sync.OnceValue(func() *roundPipe {
 	return &roundPipe{reader: reader, writer: writer, rawReader: rawReader}
 })
 
-// awaitRound takes the path of a received frame: through the network poller and then the run queue. The
+// awaitRuntimeRound passes through the network poller and then the run queue. The
 // run queue alone is not enough, because a saturated process rarely polls, and so has its backlog in the kernel.
-func awaitRound() {
+func awaitRuntimeRound() {
 	pipe := openRoundPipe()
 	if pipe == nil {
 		runtime.Gosched()

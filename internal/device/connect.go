@@ -66,7 +66,7 @@ func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 		c.reportDisconnect(attachment, cmp.Or(context.Cause(ctx), err))
 		return
 	}
-	conn := transport.NewConn(secured, connectionLimits)
+	conn := transport.NewServedConn(secured, connectionLimits)
 	peer, err := pki.ReadPeer(secured.ConnectionState())
 	if err == nil && peer.Name != router.Name {
 		err = fmt.Errorf("the certificate names router %q", peer.Name)
@@ -79,26 +79,16 @@ func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 	c.Run(func(now clock.Instant, machine *Machine) {
 		machine.HandleConnected(now, attachment, ids.Router(peer.ID), &routerConn{conn, c.driver})
 	})
-	// A new goroutine does not inherit the handshake's large stack.
-	go c.readFrames(attachment, conn)
+	conn.Serve(func(frame transport.Frame) error {
+		c.driver.LockWithBatch(conn.ReaderBatch())
+		defer c.driver.Unlock()
+		c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)
+		return nil
+	}, func(err error) { c.reportDisconnect(attachment, err) })
 }
 
 func (c *Client) reportDisconnect(attachment *Attachment, cause error) {
 	c.Run(func(now clock.Instant, machine *Machine) { machine.HandleDisconnect(now, attachment, cause) })
-}
-
-func (c *Client) readFrames(attachment *Attachment, conn *transport.Conn) {
-	for {
-		frame, err := conn.ReadFrame()
-		if err != nil {
-			conn.Close()
-			c.reportDisconnect(attachment, err)
-			return
-		}
-		c.driver.LockWithBatch(conn.ReaderBatch())
-		c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)
-		c.driver.Unlock()
-	}
 }
 
 // routerConn implements protocol.Conn. Its frames are written when the driver's lock is released.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
@@ -22,8 +23,8 @@ type Driver struct {
 	mutex  sync.Mutex
 	now    clock.Instant
 	timers clock.Queue
-	// timer fires at wakeAt, which is at or before the deadline of timers. It is nil until the first one.
-	timer  *time.Timer
+	// timer fires at wakeAt, which is at or before the deadline of timers.
+	timer  *eventloop.Task
 	wakeAt clock.Instant
 	// batch holds the frames of the lock's holder, or is nil. Unlock flushes it if isBatchPooled.
 	batch         *transport.Batch
@@ -33,7 +34,9 @@ type Driver struct {
 
 // NewDriver returns an unlocked Driver.
 func NewDriver() *Driver {
-	return &Driver{wakeAt: clock.Never, timers: clock.Queue{MeasureGrace: admission.MeasureGrace}}
+	d := &Driver{wakeAt: clock.Never, timers: clock.Queue{MeasureGrace: admission.MeasureGrace}}
+	d.timer = eventloop.NewTask(d.fireTimers)
+	return d
 }
 
 // Lock takes the lock and reads the clock.
@@ -51,11 +54,7 @@ func (d *Driver) LockWithBatch(batch *transport.Batch) {
 func (d *Driver) Unlock() {
 	if deadline := d.timers.Deadline(); deadline < d.wakeAt && !d.isClosed {
 		d.wakeAt = deadline
-		if delay := deadline.Sub(d.now); d.timer == nil {
-			d.timer = time.AfterFunc(delay, d.fireTimers)
-		} else {
-			d.timer.Reset(delay)
-		}
+		d.timer.ScheduleBy(deadline)
 	}
 	batch, isBatchPooled := d.batch, d.isBatchPooled
 	d.batch = nil
@@ -107,7 +106,5 @@ func (d *Driver) Close() {
 	d.Lock()
 	defer d.Unlock()
 	d.isClosed = true
-	if d.timer != nil {
-		d.timer.Stop()
-	}
+	d.timer.Cancel()
 }

@@ -39,26 +39,24 @@ func (c connection) SendMessage(flow protocol.Flow, flags protocol.Flags, messag
 	_ = c.Conn.SendMessage(c.router.batch, flow, flags, message)
 }
 
-// openConnection returns a connection that closes with ctx, and the function that closes it earlier.
-func (r *Router) openConnection(ctx context.Context, secured *tls.Conn, limits transport.Limits) (connection, func()) {
-	conn := transport.NewConn(secured, limits)
-	stop := context.AfterFunc(ctx, conn.Close)
-	return connection{conn, r}, func() {
-		stop()
-		conn.ReaderBatch().Flush()
-		conn.Close()
-	}
+func (r *Router) openConnection(secured *tls.Conn, limits transport.Limits) connection {
+	return connection{transport.NewServedConn(secured, limits), r}
 }
 
-// readFrames passes each frame to handle, as one step, and returns the error that ended the connection.
-func (r *Router) readFrames(conn connection, handle func(now clock.Instant, frame transport.Frame)) error {
-	for {
-		frame, err := conn.ReadFrame()
-		if err != nil {
-			return err
-		}
-		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { handle(now, frame) })
-	}
+// serve is transport.Conn.Serve for a connection that closes with ctx.
+func (c connection) serve(ctx context.Context, handleFrame func(transport.Frame) error, handleEnd func(error)) {
+	stop := context.AfterFunc(ctx, c.Close)
+	c.Serve(handleFrame, func(err error) {
+		stop()
+		handleEnd(err)
+	})
+}
+
+// serveUntilEnd is serve for a caller that waits for the error that ends the connection.
+func (c connection) serveUntilEnd(ctx context.Context, handleFrame func(transport.Frame) error) error {
+	ended := make(chan error, 1)
+	c.serve(ctx, handleFrame, func(err error) { ended <- err })
+	return <-ended
 }
 
 // admitDevices makes the public-key work of a device's TLS handshake yield to
@@ -88,30 +86,31 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 	}
 }
 
-// serveDevice returns when the connection ends, with an error if it was refused.
+// serveDevice does not wait for the connection to end. It returns an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
-	conn, closeConnection := r.openConnection(r.ctx, secured, dataLimits)
-	defer closeConnection()
+	conn := r.openConnection(secured, dataLimits)
 	device, err := r.addDevice(conn, secured)
 	if device == nil {
+		conn.Close()
 		return err
 	}
-	err = r.readFrames(conn, func(now clock.Instant, frame transport.Frame) {
-		r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload)
+	conn.serve(r.ctx, func(frame transport.Frame) error {
+		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
+		return nil
+	}, func(err error) {
+		wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
 	})
-	wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
-	r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
 	return nil
 }
 
-// addDevice is a function of its own so that its large stack frame is gone while the connection is idle.
 func (r *Router) addDevice(conn connection, secured *tls.Conn) (device *edge.Device, err error) {
 	peer, err := readPeer(secured, pki.RoleIdentity)
 	if err != nil {
 		return nil, err
 	}
 	identity := &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
-	r.runStep(conn.ReaderBatch(), func(now clock.Instant) {
+	r.runAndFlush(func(now clock.Instant) {
 		device, err = r.node.Devices.Add(now, identity, secured.RemoteAddr().String(), conn)
 	})
 	return device, err

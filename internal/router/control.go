@@ -69,26 +69,28 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	if err != nil {
 		return false, err
 	}
-	conn, closeConnection := r.openConnection(ctx, secured, controlLimits)
-	defer closeConnection()
+	conn := r.openConnection(secured, controlLimits)
+	defer conn.Close()
 	peer, err := readPeer(secured, pki.RoleController)
 	if err != nil {
 		return false, err
 	}
 	var session *controllers.Session
-	r.runStep(conn.ReaderBatch(), func(now clock.Instant) {
+	r.runAndFlush(func(now clock.Instant) {
 		session, err = r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})
 	if session == nil {
 		return false, err
 	}
-	for err == nil {
+	err = conn.serveUntilEnd(ctx, func(frame transport.Frame) error {
 		message := new(wirev1.ControllerMessage)
-		if err = conn.ReadMessage(message); err == nil {
+		err := frame.DecodeMessage(message)
+		if err == nil {
 			r.runStep(conn.ReaderBatch(), func(now clock.Instant) { err = r.node.Pool.Receive(now, session, message) })
 		}
-	}
-	r.runStep(conn.ReaderBatch(), func(now clock.Instant) {
+		return err
+	})
+	r.runAndFlush(func(now clock.Instant) {
 		hasAnswered = session.HasAnswered()
 		r.node.Pool.Remove(now, session)
 	})

@@ -95,8 +95,8 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) 
 
 // serveLink returns when the connection ends, with an error if it was refused. expected is 0 for any neighbor.
 func (r *Router) serveLink(secured *tls.Conn, expected ids.Router) error {
-	conn, closeConnection := r.openConnection(r.ctx, secured, dataLimits)
-	defer closeConnection()
+	conn := r.openConnection(secured, dataLimits)
+	defer conn.Close()
 	peer, err := readPeer(secured, pki.RoleRouter)
 	if err != nil {
 		return err
@@ -105,13 +105,14 @@ func (r *Router) serveLink(secured *tls.Conn, expected ids.Router) error {
 		return fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
 	}
 	var added *link.Link
-	r.runStep(conn.ReaderBatch(), func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
+	r.runAndFlush(func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
 	if added == nil {
 		return err
 	}
-	_ = r.readFrames(conn, func(now clock.Instant, frame transport.Frame) {
-		r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload)
+	_ = conn.serveUntilEnd(r.ctx, func(frame transport.Frame) error {
+		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload) })
+		return nil
 	})
-	r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Links.Remove(now, added) })
+	r.runAndFlush(func(now clock.Instant) { r.node.Links.Remove(now, added) })
 	return nil
 }

@@ -9,10 +9,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -21,9 +21,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
-
-// timerSlack is how much later the next deadline must become before the runtime timer is moved.
-const timerSlack = 50 * time.Millisecond
 
 // Options configures a router. Credentials and ListenAddress are required.
 type Options struct {
@@ -80,8 +77,8 @@ type Router struct {
 	node  *node.Node
 	// batch collects the connections that the current step writes to.
 	batch *transport.Batch
-	// timer runs the node's timers at armedDeadline.
-	timer         *time.Timer
+	// timer runs the node's timers at armedDeadline, which is at or before their deadline.
+	timer         *eventloop.Task
 	armedDeadline clock.Instant
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
@@ -102,8 +99,9 @@ func Start(options Options) (*Router, error) {
 	}
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
-		timer: time.NewTimer(0), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
+		armedDeadline: clock.Never, controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
 	}
+	r.timer = eventloop.NewTask(r.runTimers)
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
 	}
@@ -125,7 +123,6 @@ func Start(options Options) (*Router, error) {
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.logger) })
 	serverTLS := admitDevices(transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger))
 	r.workers.Go(func() { transport.ServeTLS(r.listener, serverTLS, r.serveConnection) })
-	r.workers.Go(r.runTimers)
 	return r, nil
 }
 
@@ -139,11 +136,11 @@ func (r *Router) runStep(batch *transport.Batch, step func(now clock.Instant)) {
 	now := clock.ReadProcessClock()
 	r.batch = batch
 	step(now)
-	r.node.Advance(now)
+	r.node.Links.DeliverLocalFrames(now)
 	r.batch = nil
-	if deadline := r.node.Timers.Deadline(); deadline < r.armedDeadline || r.armedDeadline <= now || deadline.Sub(r.armedDeadline) > timerSlack {
+	if deadline := r.node.Timers.Deadline(); deadline < r.armedDeadline {
 		r.armedDeadline = deadline
-		r.timer.Reset(deadline.Sub(now))
+		r.timer.ScheduleBy(deadline)
 	}
 }
 
@@ -154,18 +151,12 @@ func (r *Router) runAndFlush(step func(now clock.Instant)) {
 	batch.Flush()
 }
 
+// runTimers is the only step that fires timers, so that they follow the input that was waiting.
 func (r *Router) runTimers() {
-	var batch transport.Batch
-	for {
-		select {
-		case <-r.ctx.Done():
-			r.timer.Stop()
-			return
-		case <-r.timer.C:
-			r.runStep(&batch, func(clock.Instant) {})
-			batch.Flush()
-		}
-	}
+	r.runAndFlush(func(now clock.Instant) {
+		r.armedDeadline = clock.Never
+		r.node.Advance(now)
+	})
 }
 
 // handleConfig requires mutex.
@@ -200,6 +191,7 @@ func (r *Router) Close() error {
 	err := r.listener.Close()
 	// A step that started before stop may still add a worker.
 	r.runStep(nil, nil)
+	r.timer.Cancel()
 	r.workers.Wait()
 	r.credentials.Close()
 	return err

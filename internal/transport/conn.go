@@ -52,7 +52,7 @@ const (
 )
 
 // Conn sends and receives frames. Sending never blocks and is safe for concurrent
-// use. One goroutine must keep calling ReadFrame, which also reads the hop's acknowledgments.
+// use. The hop's acknowledgments are read with the frames, so the owner must call Serve or keep calling ReadFrame.
 type Conn struct {
 	// stream carries the chunks. It is a TLS connection over socket, or socket itself.
 	stream io.ReadWriter
@@ -81,7 +81,12 @@ type Conn struct {
 
 // NewConn takes ownership of conn, whose handshake is complete. A connection
 // from DialTLS or ServeTLS needs fewer system calls than another TLS connection.
-func NewConn(conn net.Conn, limits Limits) *Conn {
+func NewConn(conn net.Conn, limits Limits) *Conn { return newConn(conn, limits, false) }
+
+// NewServedConn is NewConn for an owner that calls Serve, and never ReadFrame.
+func NewServedConn(conn net.Conn, limits Limits) *Conn { return newConn(conn, limits, true) }
+
+func newConn(conn net.Conn, limits Limits, isServed bool) *Conn {
 	created := &Conn{limits: limits, stream: conn}
 	if secured, ok := conn.(*tls.Conn); ok {
 		created.socket, _ = secured.NetConn().(*socket)
@@ -91,7 +96,7 @@ func NewConn(conn net.Conn, limits Limits) *Conn {
 		created.stream = created.socket
 	}
 	created.window.limit = newInFlightLimit(created.socket.handshake.roundTrip)
-	created.socket.attach(created)
+	created.socket.attach(created, isServed)
 	return created
 }
 
@@ -227,11 +232,7 @@ func (c *Conn) Close() {
 	c.mutex.Lock()
 	c.discardFrames()
 	c.mutex.Unlock()
-	conn := c.socket.Conn
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
-	}
-	_ = conn.Close()
+	_ = c.socket.Close()
 }
 
 // discardFrames ends the sending side. It requires mutex.

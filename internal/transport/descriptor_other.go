@@ -16,4 +16,4 @@ type descriptor struct {
 
 func newDescriptor(net.Conn) *descriptor { return nil }
 
-func (*descriptor) read() (*buffer, error) { return nil, errors.ErrUnsupported }
+func (*descriptor) read(int) (*buffer, error) { return nil, errors.ErrUnsupported }

@@ -36,14 +36,15 @@ func newDescriptor(conn net.Conn) *descriptor {
 	if err != nil {
 		return nil
 	}
-	created := &descriptor{raw: raw, readSize: minReadSize}
+	created := &descriptor{raw: raw}
 	created.readCallback = created.readOnce
 	created.writeCallback = created.writeOnce
 	return created
 }
 
 // read returns what the socket holds, where crypto/tls would take one record. It holds no buffer while it waits.
-func (d *descriptor) read() (*buffer, error) {
+func (d *descriptor) read(size int) (*buffer, error) {
+	d.readSize = size
 	if err := d.raw.Read(d.readCallback); err != nil {
 		return nil, err
 	}
@@ -61,7 +62,6 @@ func (d *descriptor) readOnce(fileDescriptor uintptr) (isDone bool) {
 	if size > 0 {
 		input.bytes = input.bytes[:size]
 		d.input = input
-		d.readSize = min(max(4*size, minReadSize), maxReadSize)
 		return true
 	}
 	input.release()

@@ -1,13 +1,12 @@
 package transport
 
 import (
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func readKernelState(raw syscall.RawConn) (state kernelState, isAvailable bool) {
+func readKernelState(raw controlledSocket) (state kernelState, isAvailable bool) {
 	err := raw.Control(func(fileDescriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if isAvailable = err == nil && info.Min_rtt != 0; isAvailable {

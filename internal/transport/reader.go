@@ -22,6 +22,16 @@ type Frame struct {
 	Payload []byte
 }
 
+type decodable interface{ UnmarshalVT(encoded []byte) error }
+
+// DecodeMessage decodes the frame, which must be a FrameMessage, into message.
+func (f Frame) DecodeMessage(message decodable) error {
+	if f.Type != protocol.FrameMessage {
+		return fmt.Errorf("frame type is %d, expected %d", f.Type, protocol.FrameMessage)
+	}
+	return message.UnmarshalVT(f.Payload)
+}
+
 // reader is the state of the goroutine that calls ReadFrame.
 type reader struct {
 	batch Batch
@@ -30,12 +40,15 @@ type reader struct {
 	// socketReadCount counts the socket's reads, of which chunkReadCount were for the current chunk.
 	socketReadCount uint64
 	chunkReadCount  int
-	// isInPayload says that the current chunk's header has been read.
+	// isInPayload says that header is that of the current chunk.
 	isInPayload bool
+	header      chunkHeader
+	// missing is the space for the rest of the current chunk's header or payload. It is nil between chunks.
+	missing []byte
 	// partialSince is the start of a run of reads that all ended inside a chunk, or 0.
 	partialSince clock.Instant
 	scratch      [timedAcknowledgmentSize]byte
-	// payload belongs to the frame that ReadFrame returned last.
+	// payload belongs to the current chunk, or else to the frame that ReadFrame returned last.
 	payload *buffer
 	// lanes holds the incomplete frames, whose sizes add up to laneSize. It is nil until the first fragment.
 	lanes    *[laneCount]*buffer
@@ -52,59 +65,88 @@ func (c *Conn) ReadCount() uint64 { return c.reader.socketReadCount + 1 }
 
 // ReadFrame returns the next frame. Its payload is valid until the next call.
 func (c *Conn) ReadFrame() (Frame, error) {
-	c.reader.payload.release()
-	c.reader.payload = nil
+	r := &c.reader
+	if !r.isInPayload {
+		r.payload.release()
+		r.payload = nil
+	}
 	for {
-		header, err := c.readChunk()
-		if err != nil {
-			c.reader.batch.Flush()
+		if err := c.readChunk(); err != nil {
+			r.batch.Flush()
 			return Frame{}, err
 		}
-		if c.reader.payload != nil {
-			return Frame{Type: header.frameType, Flags: header.flags, Payload: c.reader.payload.bytes}, nil
+		if r.payload != nil {
+			return Frame{Type: r.header.frameType, Flags: r.header.flags, Payload: r.payload.bytes}, nil
 		}
 	}
 }
 
 // ReadMessage decodes the next frame, which must be a FrameMessage, into message.
-func (c *Conn) ReadMessage(message interface{ UnmarshalVT(encoded []byte) error }) error {
+func (c *Conn) ReadMessage(message decodable) error {
 	frame, err := c.ReadFrame()
 	if err != nil {
 		return err
 	}
-	if frame.Type != protocol.FrameMessage {
-		return fmt.Errorf("frame type is %d, expected %d", frame.Type, protocol.FrameMessage)
-	}
-	return message.UnmarshalVT(frame.Payload)
+	return frame.DecodeMessage(message)
 }
 
-// readChunk sets reader.payload if the chunk completes a frame.
-func (c *Conn) readChunk() (chunkHeader, error) {
+// readChunk sets reader.payload if the chunk completes a frame. After errNoInput, the next call continues the chunk.
+func (c *Conn) readChunk() error {
 	r := &c.reader
-	r.chunkReadCount = 0
+	if !r.isInPayload {
+		if r.missing == nil {
+			r.chunkReadCount = 0
+			r.missing = r.scratch[:headerSize]
+		}
+		if err := c.readMissing(); err != nil {
+			return err
+		}
+		r.header = parseChunkHeader(r.scratch[:])
+		if err := c.reservePayload(r.header); err != nil {
+			return err
+		}
+		r.isInPayload = true
+	}
+	if err := c.readMissing(); err != nil {
+		return err
+	}
 	r.isInPayload = false
-	if _, err := io.ReadFull(c.stream, r.scratch[:headerSize]); err != nil {
-		return chunkHeader{}, err
+	if r.header.frameType == frameHop {
+		return c.handleHopChunk(r.scratch[:r.header.size])
 	}
-	r.isInPayload = true
-	header := parseChunkHeader(r.scratch[:])
-	if header.frameType == frameHop {
-		return header, c.readHopChunk(header)
-	}
-	target, err := c.selectBuffer(header)
-	if err != nil {
-		return header, err
-	}
-	if _, err := io.ReadFull(c.stream, extendBuffer(target, header.size)); err != nil {
-		return header, err
-	}
-	r.receivedCount.Add(uint32(headerSize + header.size))
-	if header.lane != 0 && header.isLast {
-		r.payload = *target
+	r.receivedCount.Add(uint32(headerSize + r.header.size))
+	if r.header.lane != 0 && r.header.isLast {
+		r.payload = r.lanes[r.header.lane-1]
+		r.lanes[r.header.lane-1] = nil
 		r.laneSize -= r.payload.size()
-		*target = nil
 	}
-	return header, nil
+	return nil
+}
+
+func (c *Conn) readMissing() error {
+	r := &c.reader
+	size, err := io.ReadFull(c.stream, r.missing)
+	if r.missing = r.missing[size:]; err == nil {
+		r.missing = nil
+	}
+	return err
+}
+
+// reservePayload checks header, and sets reader.missing to the space for its payload.
+func (c *Conn) reservePayload(header chunkHeader) error {
+	r := &c.reader
+	if header.frameType != frameHop {
+		target, err := c.selectBuffer(header)
+		if err == nil {
+			r.missing = extendBuffer(target, header.size)
+		}
+		return err
+	}
+	if header.size != probeSize && header.size != acknowledgmentSize && header.size != timedAcknowledgmentSize {
+		return fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
+	}
+	r.missing = r.scratch[:header.size]
+	return nil
 }
 
 // selectBuffer checks the limits, and returns the buffer that the chunk's payload extends.
@@ -131,18 +173,11 @@ func (c *Conn) selectBuffer(header chunkHeader) (**buffer, error) {
 	return target, nil
 }
 
-func (c *Conn) readHopChunk(header chunkHeader) error {
+func (c *Conn) handleHopChunk(payload []byte) error {
 	r := &c.reader
-	if header.size != probeSize && header.size != acknowledgmentSize && header.size != timedAcknowledgmentSize {
-		return fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
-	}
-	payload := r.scratch[:header.size]
-	if _, err := io.ReadFull(c.stream, payload); err != nil {
-		return err
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if header.size == probeSize {
+	if len(payload) == probeSize {
 		c.owed.hasProbe = true
 		c.owed.probeOffset = r.receivedCount.Load()
 		c.owed.probeArrivalUs = toMicroseconds(c.LastReceived())
@@ -151,7 +186,7 @@ func (c *Conn) readHopChunk(header chunkHeader) error {
 	}
 
 	offset := binary.BigEndian.Uint32(payload)
-	if header.size == timedAcknowledgmentSize {
+	if len(payload) == timedAcknowledgmentSize {
 		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
 			sample := &delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
 			c.window.limit.observe(sample, c.socket.readKernelState)

@@ -1,12 +1,16 @@
 package transport
 
 import (
+	"cmp"
+	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 )
 
 const (
@@ -29,7 +33,9 @@ type socket struct {
 	handshake handshakeProgress
 	// owner is nil until NewConn. Until then every call goes straight to Conn.
 	owner *Conn
-	// descriptor is nil unless Conn is a socket that supports non-blocking calls.
+	// adopted is nil unless Conn has moved to the event loop.
+	adopted eventloop.Conn
+	// descriptor is nil unless Conn is a socket in Go's poller that supports non-blocking calls.
 	descriptor *descriptor
 	// writer is nil if every write may block.
 	writer tryWriter
@@ -39,6 +45,9 @@ type socket struct {
 	// input holds unread, which the last read returned and TLS has not taken.
 	input  *buffer
 	unread []byte
+	// readSize is the capacity for the next read, and readError the failure of adopted.
+	readSize  int
+	readError error
 
 	// mutex guards unflushed, because TLS also writes from its Read. It is a leaf in every lock order.
 	mutex     sync.Mutex
@@ -48,10 +57,16 @@ type socket struct {
 	flushedSize int
 }
 
-func (s *socket) attach(owner *Conn) {
+func (s *socket) attach(owner *Conn, isServed bool) {
 	s.owner = owner
+	s.readSize = minReadSize
 	s.receivedAt.Store(int64(clock.ReadProcessClock()))
-	if s.descriptor = newDescriptor(s.Conn); s.descriptor != nil {
+	if isServed {
+		s.adopted = eventloop.Adopt(s.Conn)
+	}
+	if s.adopted != nil {
+		s.writer = s.adopted
+	} else if s.descriptor = newDescriptor(s.Conn); s.descriptor != nil {
 		s.writer = s.descriptor
 	} else {
 		s.writer, _ = s.Conn.(tryWriter)
@@ -66,6 +81,9 @@ func (s *socket) Read(output []byte) (int, error) {
 	}
 	if len(s.unread) == 0 {
 		s.owner.prepareRead()
+		if s.adopted != nil {
+			return 0, cmp.Or[error](s.readError, errNoInput)
+		}
 		if s.descriptor == nil {
 			size, err := s.Conn.Read(output)
 			if size > 0 {
@@ -73,12 +91,11 @@ func (s *socket) Read(output []byte) (int, error) {
 			}
 			return size, err
 		}
-		var err error
-		if s.input, err = s.descriptor.read(); err != nil {
+		input, err := s.descriptor.read(s.readSize)
+		if err != nil {
 			return 0, err
 		}
-		s.receivedAt.Store(int64(clock.ReadProcessClock()))
-		s.unread = s.input.bytes
+		s.storeInput(input)
 	}
 	size := copy(output, s.unread)
 	if s.unread = s.unread[size:]; len(s.unread) == 0 {
@@ -87,6 +104,27 @@ func (s *socket) Read(output []byte) (int, error) {
 		s.unread = nil
 	}
 	return size, nil
+}
+
+// readAdopted reads once without blocking, and reports whether Read has a new result.
+func (s *socket) readAdopted() bool {
+	input := newBuffer(s.readSize)
+	size, err := s.adopted.TryRead(input.bytes[:cap(input.bytes)])
+	if size == 0 {
+		input.release()
+		s.readError = err
+		return err != nil
+	}
+	input.bytes = input.bytes[:size]
+	s.storeInput(input)
+	return true
+}
+
+func (s *socket) storeInput(input *buffer) {
+	s.input = input
+	s.unread = input.bytes
+	s.readSize = min(max(4*input.size(), minReadSize), maxReadSize)
+	s.receivedAt.Store(int64(clock.ReadProcessClock()))
 }
 
 // Write only collects data for flush, once the socket has an owner.
@@ -126,7 +164,7 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	}
 	size := 0
 	if remainder := s.flushing.bytes[s.flushedSize:]; canBlock {
-		size, err = s.Conn.Write(remainder)
+		size, err = s.selectOutput().Write(remainder)
 	} else if s.writer != nil {
 		size, err = s.writer.TryWrite(remainder)
 	}
@@ -139,7 +177,30 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	return true, err
 }
 
+func (s *socket) selectOutput() io.WriteCloser {
+	if s.adopted != nil {
+		return s.adopted
+	}
+	return s.Conn
+}
+
+// Close sends no alert if Conn is itself a TLS connection.
+func (s *socket) Close() error {
+	if secured, ok := s.Conn.(*tls.Conn); ok {
+		return secured.NetConn().Close()
+	}
+	return s.selectOutput().Close()
+}
+
+// controlledSocket gives access to a descriptor, as syscall.RawConn does.
+type controlledSocket interface {
+	Control(function func(descriptor uintptr)) error
+}
+
 func (s *socket) readKernelState() (kernelState, bool) {
+	if controlled, ok := s.adopted.(controlledSocket); ok {
+		return readKernelState(controlled)
+	}
 	if s.descriptor == nil {
 		return kernelState{}, false
 	}

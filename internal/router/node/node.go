@@ -44,7 +44,7 @@ type Options struct {
 
 // Node is one start of a router. It is not safe for concurrent use. Its owner calls
 // the methods of Pool, Links and Devices as connections open, deliver and close, and
-// calls Advance after each such call and at Timers.Deadline.
+// calls Advance at Timers.Deadline. After each such call it calls Advance or Links.DeliverLocalFrames.
 type Node struct {
 	machine.Environment
 	Pool    *controllers.Pool

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
@@ -33,6 +35,8 @@ type conn struct {
 	network *Network
 	socket  *net.TCPConn
 	raw     syscall.RawConn
+	// adopted replaces socket and raw once the connection has moved to the event loop.
+	adopted atomic.Pointer[eventloop.Socket]
 	created time.Duration
 	// peer is a NodeID, or unknownPeer until the preamble has been read.
 	peer atomic.Int64
@@ -139,7 +143,7 @@ func (c *conn) sleepUntil(until time.Duration, deadline *atomic.Int64) error {
 }
 
 func (c *conn) checkUsable(now time.Duration, deadline *atomic.Int64) error {
-	if c.closed.Load() {
+	if c.closed.Load() || c.network.killed.Load() {
 		return net.ErrClosed
 	}
 	if now >= time.Duration(deadline.Load()) {
@@ -151,6 +155,9 @@ func (c *conn) checkUsable(now time.Duration, deadline *atomic.Int64) error {
 func (c *conn) wakeSleepers() {
 	if changed := c.changed.Swap(nil); changed != nil {
 		close(*changed)
+	}
+	if adopted := c.adopted.Load(); adopted != nil {
+		adopted.WakeBy(clock.ReadProcessClock())
 	}
 }
 
@@ -217,7 +224,7 @@ func (c *conn) writeFrame(data []byte, now time.Duration) (int, error) {
 	defer frameBuffers.Put(buffer)
 	frame := appendFrame(append((*buffer)[:0], c.unsent...), data, now)
 	*buffer = frame
-	count, err := c.socket.Write(frame)
+	count, err := c.selectSocket().Write(frame)
 	if count <= len(c.unsent) {
 		c.unsent = c.unsent[count:]
 		return 0, err
@@ -239,17 +246,13 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 	}
 	now := c.network.fabric.now()
 	c.refreshView(&c.writeView, now)
-	if c.writeView.paused || c.writeView.silence != nil || len(c.unsent) > 0 {
+	if c.writeView.paused || c.writeView.silence != nil || len(c.unsent) > 0 || c.checkUsable(now, &c.writeDeadline) != nil {
 		c.writeMutex.Unlock()
 		return 0, nil
 	}
 	buffer := frameBuffers.Get().(*[]byte)
 	*buffer = appendFrame((*buffer)[:0], data, now)
-	count := 0
-	_ = c.raw.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), *buffer)
-		return true
-	})
+	count := c.tryWriteSocket(*buffer)
 	finish := func() {
 		frameBuffers.Put(buffer)
 		c.writeMutex.Unlock()
@@ -266,10 +269,24 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 	}
 	go func() {
 		defer finish()
-		restCount, _ := c.socket.Write((*buffer)[count:])
+		restCount, _ := c.selectSocket().Write((*buffer)[count:])
 		c.unsent = append([]byte(nil), (*buffer)[count+restCount:]...)
 	}()
 	return len(data), nil
+}
+
+// tryWriteSocket returns the count of bytes that the socket took without blocking, which is not positive after an error.
+func (c *conn) tryWriteSocket(frame []byte) int {
+	if adopted := c.adopted.Load(); adopted != nil {
+		count, _ := adopted.TryWrite(frame)
+		return count
+	}
+	count := 0
+	_ = c.raw.Write(func(descriptor uintptr) bool {
+		count, _ = syscall.Write(int(descriptor), frame)
+		return true
+	})
+	return count
 }
 
 func (c *conn) Close() error {
@@ -280,7 +297,7 @@ func (c *conn) Close() error {
 	c.wakeSleepers()
 	// The deadline ends pending calls even if the socket stays open.
 	_ = c.socket.SetDeadline(expiredDeadline)
-	return c.network.closeSocket(c.socket)
+	return c.network.closeSocket(c.selectSocket())
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }

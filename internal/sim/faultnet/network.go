@@ -24,8 +24,9 @@ type Network struct {
 	OnDial func()
 
 	// mutex precedes Fabric.mutex.
-	mutex  sync.Mutex
-	killed bool
+	mutex sync.Mutex
+	// killed is set under mutex.
+	killed atomic.Bool
 	// conns is the head of a list that is linked through the connections.
 	conns     *conn
 	listeners []*listener
@@ -49,21 +50,18 @@ func (n *Network) PowerOff(duration time.Duration) {
 // calls. During a Silence of the node, its peers notice nothing.
 func (n *Network) Kill() {
 	n.mutex.Lock()
-	n.killed = true
 	listeners := n.listeners
 	var conns []*conn
 	for conn := n.conns; conn != nil; conn = conn.next {
 		conns = append(conns, conn)
+		conn.discardOnClose()
 	}
+	n.killed.Store(true)
 	n.mutex.Unlock()
 	for _, listener := range listeners {
 		_ = listener.Close()
 	}
-	// Every write fails before any socket closes. A killed process cannot report the end of one connection on another.
-	for _, conn := range conns {
-		_ = conn.socket.SetLinger(0)
-		_ = conn.socket.SetWriteDeadline(time.Unix(1, 0))
-	}
+	// Every write already fails, so a killed process cannot report the end of one connection on another.
 	for _, conn := range conns {
 		_ = conn.Close()
 	}
@@ -107,7 +105,7 @@ func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (n *Network) dialSocket(ctx context.Context, address string, peer NodeID) (net.Conn, error) {
-	if n.isKilled() {
+	if n.killed.Load() {
 		return nil, net.ErrClosed
 	}
 	socket, err := transport.TCP{IsDirect: true}.Dial(ctx, address)
@@ -119,20 +117,14 @@ func (n *Network) dialSocket(ctx context.Context, address string, peer NodeID) (
 		_ = socket.Close()
 		return nil, err
 	}
-	return n.adoptSocket(socket.(*net.TCPConn), int64(peer))
+	return n.addSocket(socket.(*net.TCPConn), int64(peer))
 }
 
-func (n *Network) isKilled() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.killed
-}
-
-func (n *Network) adoptSocket(socket *net.TCPConn, peer int64) (net.Conn, error) {
+func (n *Network) addSocket(socket *net.TCPConn, peer int64) (net.Conn, error) {
 	result := newConn(n, socket, peer)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.killed {
+	if n.killed.Load() {
 		_ = n.closeSocket(socket)
 		return nil, net.ErrClosed
 	}
@@ -163,7 +155,7 @@ func (n *Network) Listen(address string) (net.Listener, error) {
 	n.fabric.releaseSockets(n.fabric.now())
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.killed {
+	if n.killed.Load() {
 		return nil, net.ErrClosed
 	}
 	socket, err := transport.TCP{}.Listen(address)
@@ -186,7 +178,7 @@ func (l *listener) Addr() net.Addr { return l.socket.Addr() }
 func (l *listener) Accept() (net.Conn, error) {
 	socket, err := l.socket.AcceptTCP()
 	if err == nil {
-		return l.network.adoptSocket(socket, unknownPeer)
+		return l.network.addSocket(socket, unknownPeer)
 	}
 	if l.closed.Load() {
 		return nil, net.ErrClosed

@@ -113,8 +113,28 @@ func (c *conn) Read(buffer []byte) (int, error) {
 // on. It holds no buffer while it waits, because most connections are idle. It
 // returns the errors that are local, and stores those that came from the peer.
 func (c *conn) readSocket(offset int) (buffer *readBuffer, count int, err error) {
+	if adopted := c.adopted.Load(); adopted != nil {
+		buffer, count, err = readAdopted(adopted, offset)
+	} else {
+		buffer, count, err = readBlocking(c.raw, offset)
+	}
+	switch r := &c.reader; {
+	case err == nil:
+	case c.closed.Load():
+		return nil, 0, net.ErrClosed
+	case errors.Is(err, errNoInput), errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, 0, err
+	default:
+		now := c.network.fabric.now()
+		c.refreshView(&r.view, now)
+		r.socketError, r.due = err, max(r.due, now+r.view.inbound.delay)
+	}
+	return buffer, count, nil
+}
+
+func readBlocking(raw syscall.RawConn, offset int) (buffer *readBuffer, count int, err error) {
 	var readErr error
-	err = c.raw.Read(func(descriptor uintptr) bool {
+	err = raw.Read(func(descriptor uintptr) bool {
 		buffer = readBuffers.Get().(*readBuffer)
 		for readErr = syscall.EINTR; errors.Is(readErr, syscall.EINTR); {
 			count, readErr = syscall.Read(int(descriptor), buffer[offset:])
@@ -126,19 +146,7 @@ func (c *conn) readSocket(offset int) (buffer *readBuffer, count int, err error)
 		}
 		return !errors.Is(readErr, syscall.EAGAIN)
 	})
-	err = cmp.Or(err, readErr)
-	switch r := &c.reader; {
-	case err == nil:
-	case c.closed.Load():
-		return nil, 0, net.ErrClosed
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, 0, err
-	default:
-		now := c.network.fabric.now()
-		c.refreshView(&r.view, now)
-		r.socketError, r.due = err, max(r.due, now+r.view.inbound.delay)
-	}
-	return buffer, count, nil
+	return buffer, count, cmp.Or(err, readErr)
 }
 
 func (c *conn) parseHeader(header []byte) error {
@@ -178,7 +186,7 @@ func (c *conn) waitForArrival() error {
 			r.retransmitTimeout = 0
 			return nil
 		}
-		if err := c.sleepUntil(r.due, &c.readDeadline); err != nil {
+		if err := c.delayRead(r.due); err != nil {
 			return err
 		}
 	}
@@ -194,7 +202,7 @@ func (c *conn) waitForReset(silence *Fault) error {
 			}
 			until = history.Forever
 		}
-		if err := c.sleepUntil(until, &c.readDeadline); err != nil {
+		if err := c.delayRead(until); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,51 @@
+package eventloop
+
+import "github.com/wirrin-logistics/holdfast/internal/clock"
+
+// Task is a function that the loop runs when it is due. Its runs never overlap, and
+// it must tolerate one that has nothing to do. It may wait for a mutex, but a longer
+// wait delays other tasks by a tick and holds a goroutine. Its methods are safe for concurrent use.
+type Task struct {
+	run   func()
+	timer clock.Timer
+	// isReady says that the task is in the loop's queue, or joins it when isRunning ends.
+	isReady, isRunning bool
+	next               *Task
+	// inputWindow is the loop's windowStart at the last input of the task's socket.
+	inputWindow clock.Instant
+}
+
+// NewTask returns a Task that is not scheduled.
+func NewTask(run func()) *Task {
+	task := new(Task)
+	task.initialize(run)
+	return task
+}
+
+func (t *Task) initialize(run func()) {
+	t.run = run
+	t.timer.Fire = func(clock.Instant) { processLoop.markReady(t) }
+}
+
+// Schedule runs the task after the sockets that have input now.
+func (t *Task) Schedule() { t.ScheduleBy(clock.ReadProcessClock()) }
+
+// ScheduleBy runs the task at deadline on clock.ReadProcessClock, unless it has an earlier deadline.
+func (t *Task) ScheduleBy(deadline clock.Instant) {
+	l := &processLoop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timers.ScheduleBy(&t.timer, deadline)
+	// Otherwise a tick is due, and a worker sets the next wake-up when it stops.
+	if l.workerCount == 0 && !l.isBusy {
+		l.wakeBy(deadline)
+	}
+}
+
+// Cancel removes the task's deadline. A run that is already due may still happen.
+func (t *Task) Cancel() {
+	l := &processLoop
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timers.Cancel(&t.timer)
+}

@@ -1,0 +1,44 @@
+package transport
+
+import (
+	"errors"
+	"os"
+)
+
+// errNoInput ends a read where it would block. crypto/tls survives only a timeout, and an adopted socket has no other.
+var errNoInput = os.ErrDeadlineExceeded
+
+// Serve calls handleFrame for each frame, until it or the connection fails. It then closes the connection
+// and calls handleEnd with that error. The calls do not overlap, may use ReaderBatch, and follow the rules
+// of an eventloop.Task. A payload is valid during its call. Serve does not block, and is called once.
+func (c *Conn) Serve(handleFrame func(Frame) error, handleEnd func(error)) {
+	hasEnded := false
+	readFrames := func() {
+		var err error
+		for err == nil {
+			var frame Frame
+			if frame, err = c.ReadFrame(); err == nil {
+				err = handleFrame(frame)
+			} else if c.socket.adopted != nil && errors.Is(err, errNoInput) {
+				return
+			}
+		}
+		hasEnded = true
+		c.reader.batch.Flush()
+		c.Close()
+		handleEnd(err)
+		c.reader.batch.Flush()
+	}
+	if c.socket.adopted == nil {
+		go readFrames()
+		return
+	}
+	// TLS may have read beyond the end of the handshake.
+	isFirstCall := true
+	c.socket.adopted.Start(func() {
+		if !hasEnded && (c.socket.readAdopted() || isFirstCall) {
+			isFirstCall = false
+			readFrames()
+		}
+	})
+}
