@@ -30,6 +30,8 @@ type Driver struct {
 	batch         *transport.Batch
 	isBatchPooled bool
 	isClosed      bool
+	// recordHold, which a benchmark sets, gets the duration of each hold of the lock.
+	recordHold func(time.Duration)
 }
 
 // NewDriver returns an unlocked Driver.
@@ -55,6 +57,9 @@ func (d *Driver) Unlock() {
 	if deadline := d.timers.Deadline(); deadline < d.wakeAt && !d.isClosed {
 		d.wakeAt = deadline
 		d.timer.ScheduleBy(deadline)
+	}
+	if d.recordHold != nil {
+		d.recordHold(clock.ReadProcessClock().Sub(d.now))
 	}
 	batch, isBatchPooled := d.batch, d.isBatchPooled
 	d.batch = nil
