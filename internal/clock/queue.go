@@ -79,10 +79,15 @@ func (q *Queue) Deadline() Instant {
 // Advance fires every timer whose deadline is at most now, earliest first.
 func (q *Queue) Advance(now Instant) {
 	for q.Deadline() <= now {
-		timer := q.timers[0].timer
-		heap.Pop(&q.timers)
-		timer.Fire(now)
+		q.FireNext(now)
 	}
+}
+
+// FireNext fires the earliest timer, whose deadline must be at most now.
+func (q *Queue) FireNext(now Instant) {
+	timer := q.timers[0].timer
+	heap.Pop(&q.timers)
+	timer.Fire(now)
 }
 
 // heapEntry holds the deadline itself, so that a comparison follows no pointer.

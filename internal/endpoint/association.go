@@ -1,8 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -34,10 +33,12 @@ type association struct {
 	associationKey
 	listener *Listener
 	// streams is keyed by circuit sequence. It includes ended streams.
-	streams map[uint64]circuit
+	streams ordered.Map[uint64, *hostEnd]
 	// paths leads from the listener's routers to the ingress, and is indexed like routes.
 	paths  [stream.MaxRouteCount]protocol.Path
 	routes stream.Routes
+	// isUpdateQueued says that updateBusyStreams has a visit that has not begun.
+	isUpdateQueued bool
 
 	// pathRequestAt is the earliest time of the next request for a path, of which pathRequestCount were sent.
 	pathRequestAt    clock.Instant
@@ -51,56 +52,19 @@ type association struct {
 	timer clock.Timer
 }
 
-// circuit is an association's entry for one stream. It repeats what an audit lists, so that an audit reads no stream.
-type circuit struct {
-	host *hostEnd
-	// index is the log index that authorized the circuit.
-	index     uint64
-	keyPrefix uint64
-	identity  ids.Identity
-	isOpen    bool
-}
-
-// listSequences returns the circuits that match, ascending.
-func (a *association) listSequences(matches func(circuit) bool) []uint64 {
-	var sequences []uint64
-	for sequence, each := range a.streams {
-		if matches(each) {
-			sequences = append(sequences, sequence)
-		}
-	}
-	slices.Sort(sequences)
-	return sequences
-}
-
-// listStreams returns the streams of listSequences.
-func (a *association) listStreams(matches func(circuit) bool) []*hostEnd {
-	var hosts []*hostEnd
-	for _, sequence := range a.listSequences(matches) {
-		hosts = append(hosts, a.streams[sequence].host)
-	}
-	return hosts
-}
-
 // findAssociation returns the association of header, and creates it if necessary.
 func (l *Listener) findAssociation(now clock.Instant, header *protocol.Header) *association {
 	key := getAssociationKey(header)
-	found := l.associations[key]
+	found := l.associations.Get(key)
 	if found == nil {
-		found = &association{associationKey: key, listener: l, streams: map[uint64]circuit{}}
+		found = &association{associationKey: key, listener: l}
 		found.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}
 		found.timer.Fire = found.handleTimer
 		found.recordContact(now)
 		found.scheduleAudit(now)
-		l.associations[key] = found
+		l.associations.Set(key, found)
 	}
 	return found
-}
-
-func (l *Listener) listAssociations() []*association {
-	return slices.SortedFunc(maps.Values(l.associations), func(a, b *association) int {
-		return cmp.Or(cmp.Compare(a.ingress, b.ingress), cmp.Compare(a.incarnation, b.incarnation))
-	})
 }
 
 // recordContact records that the ingress is alive, and reaches the listener.
@@ -161,9 +125,30 @@ func (a *association) applyRouters(now clock.Instant) {
 
 // updateBusyStreams lets the streams that await an answer react to a change of the routes.
 func (a *association) updateBusyStreams(now clock.Instant) {
-	for _, host := range a.listStreams(func(each circuit) bool { return each.host.timer.IsScheduled() }) {
-		host.update(now)
+	if a.isUpdateQueued {
+		return
 	}
+	a.isUpdateQueued = true
+	a.listener.endpoint.runInSteps(now, func(now clock.Instant) (hasMore bool) {
+		a.isUpdateQueued = false
+		a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
+			if host.hasDeadline() {
+				host.update(now)
+			}
+		})
+		return false
+	})
+}
+
+// visitStreams calls visit, in steps, at least once for each stream that stays on its circuit.
+func (a *association) visitStreams(now clock.Instant, visit func(now clock.Instant, host *hostEnd)) {
+	visitInSteps(a.listener.endpoint, now, &a.streams, stepSize, func(now clock.Instant, batch []*hostEnd) {
+		for _, host := range batch {
+			if host.association == a {
+				visit(now, host)
+			}
+		}
+	})
 }
 
 // send completes header and sends a frame on route. It asks for a path if route has failed.
@@ -204,7 +189,7 @@ func (l *Listener) HandlePathReply(now clock.Instant, reply *wirev1.PathReply) {
 	if len(routers) == 0 {
 		return
 	}
-	found := l.associations[associationKey{ids.Router(routers[0]), ids.Incarnation(reply.Incarnation)}]
+	found := l.associations.Get(associationKey{ids.Router(routers[0]), ids.Incarnation(reply.Incarnation)})
 	if found == nil {
 		return
 	}
@@ -228,7 +213,7 @@ func (l *Listener) handleUnreachable(now clock.Instant, header *protocol.Header,
 	if err != nil {
 		return
 	}
-	found := l.associations[associationKey{path.Destination(), header.Incarnation}]
+	found := l.associations.Get(associationKey{path.Destination(), header.Incarnation})
 	if found == nil {
 		return
 	}

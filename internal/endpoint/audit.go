@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
@@ -46,16 +47,20 @@ func (a *association) handleTimer(now clock.Instant) {
 	l := a.listener
 	if now >= a.expiresAt {
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
-		for _, host := range a.listStreams(func(circuit) bool { return true }) {
-			host.leaveCircuit()
-			host.Fail(now, cause)
+		// The timer is due again until no stream is left.
+		for range min(a.streams.Len(), stepSize) {
+			if hosts := a.streams.Values(); len(hosts) > 0 {
+				host := hosts[len(hosts)-1]
+				host.leaveCircuit()
+				host.Fail(now, cause)
+			}
 		}
 	}
-	if len(a.streams) == 0 || l.isClosed {
-		delete(l.associations, a.associationKey)
+	if a.streams.Len() == 0 || l.isClosed {
+		l.associations.Delete(a.associationKey)
 		return
 	}
-	if now >= a.audit.dueAt {
+	if now >= a.audit.dueAt && now < a.expiresAt {
 		a.sendAudit(now)
 	}
 	a.scheduleTimer()
@@ -63,9 +68,8 @@ func (a *association) handleTimer(now clock.Instant) {
 
 // sendAudit lists the open streams' circuits, on another route than the last time.
 func (a *association) sendAudit(now clock.Instant) {
-	open := a.listSequences(func(each circuit) bool { return each.isOpen })
-	a.audit.unanswered = nil
-	if len(open) == 0 {
+	a.audit.unanswered = a.audit.unanswered[:0]
+	if !slices.ContainsFunc(a.streams.Values(), func(host *hostEnd) bool { return !host.HasEnded() }) {
 		a.scheduleAudit(now)
 		return
 	}
@@ -77,19 +81,35 @@ func (a *association) sendAudit(now clock.Instant) {
 	}
 	a.audit.dueAt = now.Add(auditRetryInterval)
 	a.audit.retryCount++
-	for chunk := range slices.Chunk(open, protocol.MaxAuditSize) {
-		audit := &wirev1.Audit{Circuits: make([]*wirev1.AuditedCircuit, len(chunk))}
-		listed := make([]wirev1.AuditedCircuit, len(chunk))
-		for index, sequence := range chunk {
-			each := a.streams[sequence]
-			listed[index] = wirev1.AuditedCircuit{Sequence: sequence, IdentityId: uint32(each.identity), KeyPrefix: each.keyPrefix, Index: each.index}
-			audit.Circuits[index] = &listed[index]
+	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, batch []*hostEnd) {
+		a.sendAuditMessage(now, flags, batch)
+	})
+}
+
+// auditBuffer is the memory of one message of an audit.
+type auditBuffer struct {
+	circuits [protocol.MaxAuditSize]wirev1.AuditedCircuit
+	listed   [protocol.MaxAuditSize]*wirev1.AuditedCircuit
+}
+
+var auditBufferPool = sync.Pool{New: func() any { return &auditBuffer{} }}
+
+func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, hosts []*hostEnd) {
+	buffer := auditBufferPool.Get().(*auditBuffer)
+	defer auditBufferPool.Put(buffer)
+	audit := &wirev1.Audit{Circuits: buffer.listed[:0]}
+	for index, host := range hosts {
+		if !host.HasEnded() {
+			buffer.circuits[index] = wirev1.AuditedCircuit{
+				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
+			}
+			audit.Circuits = append(audit.Circuits, &buffer.circuits[index])
 		}
-		a.listener.lastRequestID++
-		a.audit.unanswered = append(a.audit.unanswered, a.listener.lastRequestID)
-		message := &wirev1.CircuitMessage{RequestId: a.listener.lastRequestID, Body: &wirev1.CircuitMessage_Audit{Audit: audit}}
-		a.send(now, a.audit.route, flags, protocol.Header{Kind: protocol.KindMessage}, encodeMessage(message))
 	}
+	a.listener.lastRequestID++
+	a.audit.unanswered = append(a.audit.unanswered, a.listener.lastRequestID)
+	message := &wirev1.CircuitMessage{RequestId: a.listener.lastRequestID, Body: &wirev1.CircuitMessage_Audit{Audit: audit}}
+	a.send(now, a.audit.route, flags, protocol.Header{Kind: protocol.KindMessage}, encodeMessage(message))
 }
 
 // selectAuditRoute takes the best route that has not left an audit unanswered. If none is left, it asks for a path and starts over.
@@ -133,7 +153,7 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 
 func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
 	for _, sequence := range sequences {
-		if host := a.streams[sequence].host; host != nil {
+		if host := a.streams.Get(sequence); host != nil {
 			host.closeCircuit(now, cause, resumeWithin)
 		}
 	}
@@ -148,7 +168,7 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 		acknowledgment := &wirev1.CircuitMessage_Acknowledgment{Acknowledgment: &wirev1.Acknowledgment{}}
 		l.answerMessage(header, protocol.FlagUrgent, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: acknowledgment})
 	}
-	found := l.associations[getAssociationKey(header)]
+	found := l.associations.Get(getAssociationKey(header))
 	if found == nil {
 		return
 	}
@@ -168,12 +188,12 @@ func (a *association) handleDenied(now clock.Instant, denied *wirev1.Denied) {
 	if denied.Error == nil {
 		return
 	}
-	isDenied := func(each circuit) bool {
-		return uint32(each.identity) == denied.IdentityId && each.keyPrefix == denied.KeyPrefix && each.index <= denied.Error.Index
-	}
-	for _, host := range a.listStreams(isDenied) {
-		host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
-	}
+	a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
+		isCaller := uint32(host.caller.Identity) == denied.IdentityId && host.caller.KeyPrefix == denied.KeyPrefix
+		if isCaller && host.index <= denied.Error.Index {
+			host.closeCircuit(now, apierror.FromProto(denied.Error), protocol.ResumeTimeout)
+		}
+	})
 }
 
 // HandleLostRouters gives the streams through ingresses that have failed protocol.ResumeTimeout to resume.
@@ -181,7 +201,7 @@ func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters
 	for _, listener := range slices.SortedFunc(maps.Values(e.listeners), func(a, b *Listener) int { return cmp.Compare(a.serial, b.serial) }) {
 		for _, router := range lost.GetRouters() {
 			key := associationKey{ids.Router(router.RouterId), ids.Incarnation(router.Incarnation)}
-			if found := listener.associations[key]; found != nil {
+			if found := listener.associations.Get(key); found != nil {
 				// Audits go on, so that an ingress that is alive after all keeps its streams.
 				found.expiresAt = min(found.expiresAt, now.Add(protocol.ResumeTimeout))
 				found.scheduleTimer()

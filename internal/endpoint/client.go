@@ -68,10 +68,11 @@ func (o *DialOptions) validate() error {
 
 // target is what a client's streams to one listener share.
 type target struct {
-	binding ids.Binding
-	service string
-	account stream.Account
-	routes  stream.Routes
+	endpoint *Endpoint
+	binding  ids.Binding
+	service  string
+	account  stream.Account
+	routes   stream.Routes
 	// session is for new streams, or nil. It was made with grant, and has opened streamCount of them.
 	session     *secure.ClientSession
 	grant       []byte
@@ -129,13 +130,12 @@ func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
 	}
 	chosen.streamCount++
 	client := &clientEnd{owner: owner, target: chosen, dial: &dialState{session: chosen.session}}
-	client.initialize(e, client, &chosen.account, false, options.Network == NetworkUDP)
+	client.initialize(client, false, options.Network == NetworkUDP, options.Destination)
 	client.id = secure.StreamID{Session: chosen.session.ID, Number: chosen.streamCount}
-	client.destination = options.Destination
 	if options.Network == NetworkUDP {
 		client.dial.datagram = bytes.Clone(options.EarlyData)
 	} else {
-		client.machine.Preload(options.EarlyData)
+		client.activate().Preload(options.EarlyData)
 	}
 	return &client.Stream, nil
 }
@@ -145,7 +145,7 @@ func (e *Endpoint) prepareTarget(listener *wirev1.ListenerStatement, grant []byt
 	binding := ids.Binding(listener.Binding)
 	chosen := e.targets[binding]
 	if chosen == nil || chosen.service != listener.ServiceName {
-		chosen = &target{binding: binding, service: listener.ServiceName, account: stream.Account{Budget: &e.budget}}
+		chosen = &target{endpoint: e, binding: binding, service: listener.ServiceName, account: stream.Account{Budget: &e.budget}}
 		if e.targets == nil {
 			e.targets = map[ids.Binding]*target{}
 		}
@@ -167,24 +167,24 @@ func (e *Endpoint) prepareTarget(listener *wirev1.ListenerStatement, grant []byt
 // Attach opens or resumes a dialed stream on a new channel. roundTrip estimates
 // the one to the listener, and is 0 if that is unknown.
 func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
-	if s.failure != nil {
+	if s.HasEnded() {
 		return
 	}
-	routes := &s.side.(*clientEnd).target.routes
+	routes := s.side.getRoutes()
 	routes.Announce(now, stream.Route(protocol.RouteFirst))
 	routes.Announce(now, stream.Route(protocol.RouteSecond))
-	s.machine.Open(now, routes, roundTrip)
+	s.activate().Open(now, routes, roundTrip)
 	s.update(now)
 }
 
 // Detach says that a dialed stream has lost its channel. It then waits without limit for Attach or Fail.
 func (s *Stream) Detach(now clock.Instant) {
-	s.machine.Detach()
+	s.activate().Detach()
 	s.update(now)
 }
 
 // IsAnswered reports whether the listener was heard on the current channel.
-func (s *Stream) IsAnswered() bool { return s.machine.IsAnswered() }
+func (s *Stream) IsAnswered() bool { return s.getStatus().IsAnswered() }
 
 // IsRefused reports whether the listener has proven that it delivered none of the stream's data, and never will.
 func (s *Stream) IsRefused() bool {
@@ -195,7 +195,7 @@ func (s *Stream) IsRefused() bool {
 // HandleRouteFailed moves a dialed stream, and the others to its listener, away from route.
 func (s *Stream) HandleRouteFailed(now clock.Instant, route protocol.Route) {
 	if route < protocol.RouteBoth {
-		s.side.(*clientEnd).target.routes.RecordFailure(now, stream.Route(route))
+		s.side.getRoutes().RecordFailure(now, stream.Route(route))
 		s.update(now)
 	}
 }
@@ -204,7 +204,7 @@ func (s *Stream) HandleRouteFailed(now clock.Instant, route protocol.Route) {
 func (s *Stream) HandleSegment(now clock.Instant, route protocol.Route, flags protocol.Flags, segment []byte) {
 	client := s.side.(*clientEnd)
 	var envelope secure.Envelope
-	if s.failure != nil || !s.machine.IsAttached() || route >= protocol.RouteBoth || envelope.Parse(segment) != nil {
+	if s.HasEnded() || !s.getStatus().IsAttached() || route >= protocol.RouteBoth || envelope.Parse(segment) != nil {
 		return
 	}
 	switch envelope.Form {
@@ -230,7 +230,7 @@ func (c *clientEnd) handleData(now clock.Instant, route stream.Route, flags prot
 		return
 	}
 	if c.dial != nil && incoming.Has(stream.FlagAccepted) {
-		c.machine.Accept(now)
+		c.activate().Accept(now)
 		c.dial = nil
 		c.owner.HandleAccept(now)
 	}
@@ -269,7 +269,7 @@ func (c *clientEnd) handleRefusal(now clock.Instant, envelope *secure.Envelope) 
 	if !isSessionUsable && c.target.session == c.dial.session {
 		c.target.session = nil
 	}
-	c.machine.Stop()
+	c.activate().Stop()
 	c.end(now, cause)
 	c.update(now)
 }
@@ -278,7 +278,7 @@ func (c *clientEnd) handleRefusal(now clock.Instant, envelope *secure.Envelope) 
 func (c *clientEnd) ComputeOpenOverhead() int {
 	overhead := secure.MaxEnvelopeOverhead + stream.MaxHeaderSize
 	if c.dial != nil {
-		overhead += len(c.dial.session.Hello()) + len(c.destination) + len(c.dial.datagram)
+		overhead += len(c.dial.session.Hello()) + len(c.Destination()) + len(c.dial.datagram)
 	}
 	return overhead
 }
@@ -314,8 +314,8 @@ func (c *clientEnd) describeDial(open *stream.Segment) {
 		return
 	}
 	open.Flags |= stream.FlagCreate
-	open.Destination = c.destination
-	if c.datagrams != nil {
+	open.Destination = c.Destination()
+	if c.isPacketFlow() {
 		open.Flags |= stream.FlagPacketFlow
 	}
 	if len(c.dial.datagram) > 0 {
@@ -325,20 +325,26 @@ func (c *clientEnd) describeDial(open *stream.Segment) {
 }
 
 func (c *clientEnd) getNames() (local, remote string) {
-	return c.endpoint.config.Credentials().Name, c.target.service
+	return c.target.endpoint.config.Credentials().Name, c.target.service
 }
 
 func (c *clientEnd) getSilenceLimit() time.Duration { return clientSilenceLimit }
 
-func (c *clientEnd) getExpiry() clock.Instant { return clock.Never }
+func (c *clientEnd) getEndpoint() *Endpoint { return c.target.endpoint }
+
+func (c *clientEnd) getAccount() *stream.Account { return &c.target.account }
+
+func (c *clientEnd) getRoutes() *stream.Routes { return &c.target.routes }
+
+func (c *clientEnd) handleClose() {}
 
 func (c *clientEnd) handleOverdue(now clock.Instant) { c.owner.HandleOverdue(now) }
 
 // abort sends the reset once, because the ingress then closes the circuit reliably.
-func (c *clientEnd) abort(now clock.Instant, _ error) { c.machine.Abort(now, abortCause) }
+func (c *clientEnd) abort(now clock.Instant, _ error) { c.activate().Abort(now, abortCause) }
 
 func (c *clientEnd) handleEnd(now clock.Instant, cause error) {
-	c.machine.Detach()
+	c.activate().Detach()
 	c.key = secure.StreamKey{}
 	c.owner.HandleEnd(now, cause)
 }

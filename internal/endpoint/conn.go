@@ -3,7 +3,6 @@ package endpoint
 import (
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,39 +22,57 @@ type Conn struct {
 	driver *Driver
 	stream *Stream
 	// writeMutex keeps concurrent writes from interleaving. Lock order: writeMutex, then driver.
-	writeMutex       sync.Mutex
-	reading, writing waiter
+	writeMutex sync.Mutex
+	// deadlines is indexed by operation. An entry is 0 if there is none.
+	deadlines [2]clock.Instant
+	// blocked is nil unless a call waits.
+	blocked *blockedCalls
 	// done is nil until Done is called.
 	done         chan struct{}
 	isDoneClosed bool
 	isClosed     bool
 }
 
-// waiter blocks the calls of one direction.
-type waiter struct {
-	// changed is nil until a call blocks.
-	changed *sync.Cond
-	// deadline is 0 if there is none.
-	deadline clock.Instant
+// operation is a direction of a Conn.
+type operation uint8
+
+const (
+	reading operation = iota
+	writing
+)
+
+type blockedCalls struct {
+	// changed is indexed by operation.
+	changed [2]sync.Cond
+	count   int
 }
 
-func (w *waiter) wake() {
-	if w.changed != nil {
-		w.changed.Broadcast()
+var blockedCallsPool = sync.Pool{New: func() any { return &blockedCalls{} }}
+
+func (c *Conn) wake(direction operation) {
+	if c.blocked != nil {
+		c.blocked.changed[direction].Broadcast()
 	}
 }
 
 // wait releases the lock until wake or the deadline.
-func (w *waiter) wait(driver *Driver) {
-	if w.changed == nil {
-		w.changed = sync.NewCond(driver)
+func (c *Conn) wait(direction operation) {
+	if c.blocked == nil {
+		c.blocked = blockedCallsPool.Get().(*blockedCalls)
+		c.blocked.changed[reading].L = c.driver
+		c.blocked.changed[writing].L = c.driver
 	}
-	if w.deadline != 0 {
-		timer := &clock.Timer{Fire: func(clock.Instant) { w.wake() }}
-		driver.timers.Schedule(timer, w.deadline)
-		defer driver.timers.Cancel(timer)
+	if deadline := c.deadlines[direction]; deadline != 0 {
+		timer := &clock.Timer{Fire: func(clock.Instant) { c.wake(direction) }}
+		c.driver.timers.Schedule(timer, deadline)
+		defer c.driver.timers.Cancel(timer)
 	}
-	w.changed.Wait()
+	c.blocked.count++
+	c.blocked.changed[direction].Wait()
+	if c.blocked.count--; c.blocked.count == 0 {
+		blockedCallsPool.Put(c.blocked)
+		c.blocked = nil
+	}
 }
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
@@ -71,11 +88,11 @@ func (c *Conn) Stream() *Stream { return c.stream }
 // HandleChange implements Observer.
 func (c *Conn) HandleChange() {
 	if c.isClosed || c.stream.IsReadable() {
-		c.reading.wake()
+		c.wake(reading)
 	}
-	machine := &c.stream.machine
-	if c.isClosed || c.stream.HasEnded() || machine.IsWriteClosed() || machine.IsWritable() {
-		c.writing.wake()
+	status := c.stream.getStatus()
+	if c.isClosed || c.stream.HasEnded() || status.IsWriteClosed() || status.IsWritable() {
+		c.wake(writing)
 	}
 	c.updateDone()
 }
@@ -84,17 +101,17 @@ func (c *Conn) updateDone() {
 	if c.done == nil || c.isDoneClosed || c.stream.Err() == nil {
 		return
 	}
-	if machine := &c.stream.machine; !machine.IsInputComplete() || !machine.HasUnreadData() {
+	if status := c.stream.getStatus(); !status.IsInputComplete() || !status.HasUnreadData() {
 		c.isDoneClosed = true
 		close(c.done)
 	}
 }
 
-func (c *Conn) checkUsable(direction *waiter) error {
+func (c *Conn) checkUsable(direction operation) error {
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	if direction.deadline != 0 && c.driver.now >= direction.deadline {
+	if c.deadlines[direction] != 0 && c.driver.now >= c.deadlines[direction] {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -103,13 +120,13 @@ func (c *Conn) checkUsable(direction *waiter) error {
 // waitReadable blocks until the stream is readable, and confirms it first.
 func (c *Conn) waitReadable() error {
 	for {
-		if err := c.checkUsable(&c.reading); err != nil || c.stream.IsReadable() {
+		if err := c.checkUsable(reading); err != nil || c.stream.IsReadable() {
 			return err
 		}
 		if !c.stream.IsAccepted() {
 			_ = c.stream.Confirm(c.driver.now) // A stream that has ended is readable.
 		}
-		c.reading.wait(c.driver)
+		c.wait(reading)
 	}
 }
 
@@ -126,7 +143,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	c.driver.Lock()
 	defer c.driver.Unlock()
 	if len(buffer) == 0 {
-		return 0, c.checkUsable(&c.reading)
+		return 0, c.checkUsable(reading)
 	}
 	if err := c.waitReadable(); err != nil {
 		return 0, err
@@ -143,14 +160,14 @@ func (c *Conn) Write(data []byte) (int, error) {
 	defer c.driver.Unlock()
 	total := 0
 	for {
-		if err := c.checkUsable(&c.writing); err != nil {
+		if err := c.checkUsable(writing); err != nil {
 			return total, err
 		}
 		count, err := c.stream.Write(c.driver.now, data[total:])
 		if total += count; err != nil || total == len(data) {
 			return total, err
 		}
-		c.writing.wait(c.driver)
+		c.wait(writing)
 	}
 }
 
@@ -227,59 +244,53 @@ func (c *Conn) Network() string { return c.stream.Network() }
 func (c *Conn) Destination() string { return c.stream.Destination() }
 
 // PeerName returns the verified identity name at a host, and the service's name at a client.
-func (c *Conn) PeerName() string { return c.RemoteAddr().String() }
+func (c *Conn) PeerName() string { return c.stream.PeerName() }
 
 // PeerAttributes returns the verified attributes of the client at a host, and nil at a client.
 func (c *Conn) PeerAttributes() []string {
 	if caller := c.stream.Caller(); caller != nil {
-		return slices.Clone(caller.Attributes)
+		return caller.Attributes()
 	}
 	return nil
 }
 
-func (c *Conn) getNames() (local, remote string) {
-	c.driver.Lock()
-	defer c.driver.Unlock()
-	return c.stream.side.getNames()
-}
-
 // LocalAddr returns the client's identity name, or the host's service name.
 func (c *Conn) LocalAddr() net.Addr {
-	local, _ := c.getNames()
+	local, _ := c.stream.side.getNames()
 	return Address(local)
 }
 
 // RemoteAddr returns the LocalAddr of the other end.
 func (c *Conn) RemoteAddr() net.Addr {
-	_, remote := c.getNames()
+	_, remote := c.stream.side.getNames()
 	return Address(remote)
 }
 
 // SetDeadline implements net.Conn.
 func (c *Conn) SetDeadline(deadline time.Time) error {
-	return c.storeDeadline(deadline, &c.reading, &c.writing)
+	return c.storeDeadline(deadline, reading, writing)
 }
 
 // SetReadDeadline implements net.Conn.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	return c.storeDeadline(deadline, &c.reading)
+	return c.storeDeadline(deadline, reading)
 }
 
 // SetWriteDeadline implements net.Conn.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error {
-	return c.storeDeadline(deadline, &c.writing)
+	return c.storeDeadline(deadline, writing)
 }
 
-func (c *Conn) storeDeadline(deadline time.Time, directions ...*waiter) error {
+func (c *Conn) storeDeadline(deadline time.Time, directions ...operation) error {
 	// time.Until saturates, and the sum must not overflow.
 	const maxDistance = 100 * 365 * 24 * time.Hour
 	return c.applyChange(func(now clock.Instant) error {
 		for _, direction := range directions {
-			direction.deadline = 0
+			c.deadlines[direction] = 0
 			if !deadline.IsZero() {
-				direction.deadline = now.Add(min(max(time.Until(deadline), 0), maxDistance))
+				c.deadlines[direction] = now.Add(min(max(time.Until(deadline), 0), maxDistance))
 			}
-			direction.wake()
+			c.wake(direction)
 		}
 		return nil
 	})

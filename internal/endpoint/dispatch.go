@@ -30,7 +30,7 @@ func (e *Endpoint) HandleRouted(now clock.Instant, flags protocol.Flags, frame [
 	}
 	switch header.Kind {
 	case protocol.KindOpen:
-		listener.handleOpen(now, flags, &header, body)
+		listener.handleOpen(now, flags, &header, body, nil)
 	case protocol.KindSegment:
 		listener.handleSegment(now, flags, &header, body)
 	case protocol.KindMessage:
@@ -55,8 +55,8 @@ func (l *Listener) handleSegment(now clock.Instant, flags protocol.Flags, header
 
 // findStream returns the stream on the circuit of header, or nil.
 func (l *Listener) findStream(header *protocol.Header) *hostEnd {
-	if found := l.associations[getAssociationKey(header)]; found != nil {
-		return found.streams[header.Sequence].host
+	if found := l.associations.Get(getAssociationKey(header)); found != nil {
+		return found.streams.Get(header.Sequence)
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, heade
 	if !isLabeledWith(header, host.caller) || !host.openSegment(workspace, envelope, &incoming) {
 		return
 	}
-	isNewest := host.machine.IsNewest(incoming.Counter)
+	isNewest := host.getStatus().IsNewest(incoming.Counter)
 	isMoving := envelope.IsOpen() && l.findStream(header) != host
 	if isMoving && (!isNewest || l.findStream(header) != nil) {
 		return
@@ -97,14 +97,15 @@ func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, heade
 	host.notifyObserver()
 }
 
-func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, segment []byte) {
+// handleOpen applies a KindOpen. decrypted is nil unless its session has decrypted segment already.
+func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, segment []byte, decrypted *decryptedOpen) {
 	var envelope secure.Envelope
 	if envelope.Parse(segment) != nil || !envelope.IsOpen() || len(segment) > protocol.MaxOpenSize || l.service == 0 {
 		return
 	}
 	if host := l.streams[envelope.Stream]; host != nil {
 		// The second copy of the first open brings nothing new, so it is not decrypted.
-		if isSecondCopy := envelope.Counter == 1 && host.machine.IsNewest(2); !isSecondCopy {
+		if isSecondCopy := envelope.Counter == 1 && host.getStatus().IsNewest(2); !isSecondCopy {
 			l.deliverSegment(now, flags, header, host, &envelope)
 		}
 		return
@@ -116,21 +117,22 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	case found == nil:
 		l.closeCircuit(header, errUnknownStream)
 	case found.caller == nil:
-		l.answerOpen(header, found.sealRefusal(envelope.Stream.Number, found.refusal))
-	case isLabeledWith(header, found.caller) && l.findStream(header) == nil:
-		l.admitOpen(now, flags, header, found, &envelope)
+		l.answerOpen(header, found.sealRefusal(envelope.Stream.Number, found.refusal.cause))
+	case !isLabeledWith(header, found.caller) || l.findStream(header) != nil:
+	case decrypted != nil:
+		l.admitOpen(now, flags, header, found, &envelope, decrypted)
+	default:
+		open := decryptedOpen{workspace: acquireWorkspace()}
+		if found.decryptOpen(&envelope, &open) {
+			l.admitOpen(now, flags, header, found, &envelope, &open)
+		}
+		workspacePool.Put(open.workspace)
 	}
 }
 
 // admitOpen creates or refuses a stream of a verified session, at most once for each number.
-func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, source *session, envelope *secure.Envelope) {
-	workspace := acquireWorkspace()
-	defer workspacePool.Put(workspace)
-	var incoming stream.Segment
-	key, isAuthentic := source.openSegment(workspace, envelope, &incoming)
-	if !isAuthentic {
-		return
-	}
+func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, source *session, envelope *secure.Envelope, open *decryptedOpen) {
+	incoming := &open.segment
 	if envelope.Form == secure.FormOpen {
 		source.reply = nil
 	}
@@ -144,21 +146,18 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 		return
 	}
 	l.endpoint.lastSerial++
-	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source, serial: l.endpoint.lastSerial}
-	host.initialize(l.endpoint, host, &source.account.Account, true, incoming.Has(stream.FlagPacketFlow))
+	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source}
+	host.initialize(host, true, incoming.Has(stream.FlagPacketFlow), incoming.Destination)
+	host.serial = uint32(l.endpoint.lastSerial)
 	host.id = envelope.Stream
-	host.key = key
-	if envelope.Form == secure.FormHello {
-		host.key = source.keys.DeriveKey(number)
-	}
-	host.destination = incoming.Destination
+	host.key = open.key
 	l.streams[host.id] = host
 	l.openCount++
 	l.endpoint.charge(source.account, usage{streamCount: 1})
 	owner := l.findAssociation(now, header)
 	route := owner.learnRoutes(now, header, true)
-	host.attach(now, owner, route, header, &incoming)
-	host.receive(now, route, flags, &incoming)
+	host.attach(now, owner, route, header, incoming)
+	host.receive(now, route, flags, incoming)
 	if !host.HasEnded() {
 		l.config.Accept(now, &host.Stream)
 	}
@@ -168,8 +167,8 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 // checkOpen records number, and returns an error unless its stream may be created.
 func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32) error {
 	if source.seen.Contains(number) {
-		if source.refusal != nil && number == source.refusedNumber {
-			return source.refusal
+		if source.refusal != nil && number == source.refusal.number {
+			return source.refusal.cause
 		}
 		return errRefusedBefore
 	}

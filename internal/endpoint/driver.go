@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -11,8 +10,8 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
-// maxOffloadWait is how long a handshake may wait for admission.
-const maxOffloadWait = 2 * time.Second
+// maxTimerHold is the time after which due timers let others take the lock.
+const maxTimerHold = 200 * time.Microsecond
 
 var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
 
@@ -74,8 +73,9 @@ func (d *Driver) fireTimers() {
 	d.Lock()
 	defer d.Unlock()
 	d.wakeAt = clock.Never
-	if !d.isClosed {
-		d.timers.Advance(d.now)
+	// Unlock sets the timer again for those that remain.
+	for !d.isClosed && d.timers.Deadline() <= d.now && clock.ReadProcessClock().Sub(d.now) < maxTimerHold {
+		d.timers.FireNext(d.now)
 	}
 }
 
@@ -92,18 +92,6 @@ func (d *Driver) Batch() *transport.Batch {
 		d.isBatchPooled = true
 	}
 	return d.batch
-}
-
-// Offload implements Config.Offload with a goroutine, which yields to established streams.
-func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
-	go func() {
-		if admission.Wait(context.Background(), maxOffloadWait) == nil {
-			work()
-		}
-		d.Lock()
-		defer d.Unlock()
-		done(d.now)
-	}()
 }
 
 // Close stops the timer for good. The caller must not hold the lock.

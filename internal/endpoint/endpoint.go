@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -32,6 +33,7 @@ const (
 
 // Config holds an Endpoint's dependencies and limits.
 type Config struct {
+	// Credentials is safe for concurrent use.
 	Credentials func() *pki.Credentials
 	// Clock measures the age of cluster time and of signing keys. It counts suspend.
 	Clock  clock.Clock
@@ -99,10 +101,10 @@ func acquireWorkspace() *secure.Workspace { return workspacePool.Get().(*secure.
 
 // usage counts what callers hold at listeners.
 type usage struct {
-	streamCount  int
-	sessionCount int
+	streamCount  int32
+	sessionCount int32
 	// heldSize is the bytes of the opens that wait for a handshake.
-	heldSize int
+	heldSize int32
 }
 
 // account is one calling identity's share of an Endpoint.
@@ -111,7 +113,7 @@ type account struct {
 	usage
 	identity ids.Identity
 	// handshakes is a FIFO. Its first entry is running.
-	handshakes []*handshake
+	handshakes fifo.Queue[*handshake]
 }
 
 // findAccount returns the account of identity, and creates it if necessary. The caller must call charge.
@@ -139,6 +141,6 @@ func (e *Endpoint) charge(payer *account, change usage) {
 // isWithinShare reports whether an identity that holds used of a resource may
 // take more. Its share shrinks as the total nears totalLimit, so that some
 // always remains for an identity that holds none.
-func isWithinShare(used, limit, totalUsed, totalLimit int) bool {
-	return used < min(limit, totalLimit-totalUsed)
+func isWithinShare[Count int | int32](used Count, limit int, totalUsed Count, totalLimit int) bool {
+	return int(used) < min(limit, totalLimit-int(totalUsed))
 }

@@ -61,7 +61,7 @@ func TestConnectNeedsFiveFrames(t *testing.T) {
 		if len(*frames) != 5 || client.endCount != 1 || client.endError != nil || !host.HasEnded() || host.Err() != nil {
 			t.Errorf("frame_count=%d, expected two opens, a reply, a FIN and its acknowledgment; error = %v", len(*frames), client.endError)
 		}
-		if caller := host.Caller(); caller.Name != "scanner" || caller.Attributes[0] != "dock" || n.readAll(host) != string(getContent(0, 256)) {
+		if caller := host.Caller(); caller.Name() != "scanner" || caller.Attributes()[0] != "dock" || n.readAll(host) != string(getContent(0, 256)) {
 			t.Errorf("caller = %+v", caller)
 		}
 	}
@@ -147,8 +147,8 @@ func TestHostAsksForPathWhenBothRoutesAreGone(t *testing.T) {
 	must(host.Write(n.now, []byte("push")))
 	elapsed := n.runUntil(time.Minute, client.IsReadable)
 	n.run(time.Second)
-	if t.Logf("elapsed=%s", elapsed); elapsed > time.Second || !host.machine.IsDelivered() {
-		t.Errorf("expected delivery within 1s, is_acknowledged=%t", host.machine.IsDelivered())
+	if t.Logf("elapsed=%s", elapsed); elapsed > time.Second || !host.getStatus().IsDelivered() {
+		t.Errorf("expected delivery within 1s, is_acknowledged=%t", host.getStatus().IsDelivered())
 	}
 }
 
@@ -182,7 +182,7 @@ func TestIdleStreamSendsNothing(t *testing.T) {
 			t.Fatalf("an idle stream sent %+v", frame.header)
 		}
 	}
-	if client.HasEnded() || host.HasEnded() || client.timer.IsScheduled() || host.timer.IsScheduled() {
+	if client.HasEnded() || host.HasEnded() || client.hasDeadline() || host.hasDeadline() {
 		t.Errorf("an end has a timer or has ended: %v, %v", client.Err(), host.Err())
 	}
 }
@@ -420,7 +420,7 @@ func TestReplyNeedsNoAcknowledgmentOfItsOwn(t *testing.T) {
 	}
 	n.run(10 * time.Second)
 	*frames = slices.DeleteFunc(*frames, func(frame testFrame) bool { return frame.header.Kind == protocol.KindMessage })
-	if last := (*frames)[len(*frames)-1]; len(*frames) != 21 || last.flags != protocol.FlagBackground || !host.machine.IsDelivered() {
+	if last := (*frames)[len(*frames)-1]; len(*frames) != 21 || last.flags != protocol.FlagBackground || !host.getStatus().IsDelivered() {
 		t.Errorf("frame_count=%d flags=%d, expected one more acknowledgment in the background", len(*frames), last.flags)
 	}
 }
@@ -453,7 +453,7 @@ func TestLastAcknowledgmentFollowsCloseOfCircuit(t *testing.T) {
 	must(host.Write(n.now, []byte("reply")))
 	host.Close(n.now)
 	n.run(time.Second)
-	if !client.HasEnded() || host.HasEnded() || host.machine.IsAttached() {
+	if !client.HasEnded() || host.HasEnded() || host.getStatus().IsAttached() {
 		t.Fatalf("client_ended=%t host_ended=%t, expected a host that has lost its circuit", client.HasEnded(), host.HasEnded())
 	}
 	for _, frame := range delayed {

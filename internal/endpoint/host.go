@@ -12,7 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
-// hostEnd is a Stream at its listener.
+// hostEnd is a Stream at its listener. A host may hold millions, so its size is tested.
 type hostEnd struct {
 	Stream
 	listener *Listener
@@ -25,10 +25,8 @@ type hostEnd struct {
 	// except that a stream whose output has ended keeps both, to receive its last acknowledgment.
 	association *association
 	sequence    uint64
-	// expiresAt is when a stream without a circuit ends, and is clock.Never otherwise.
-	expiresAt clock.Instant
-	// serial orders the listener's streams.
-	serial uint64
+	// index is the log index that authorized the circuit.
+	index uint64
 }
 
 // Caller returns the verified client at a host, and nil at a client.
@@ -43,26 +41,26 @@ func (s *Stream) Caller() *secure.Caller {
 func (s *Stream) Confirm(now clock.Instant) error {
 	s.confirm(now)
 	s.update(now)
-	if !s.machine.IsAccepted() {
-		return s.failure
+	if !s.IsAccepted() {
+		return s.getFailure()
 	}
 	return nil
 }
 
 func (s *Stream) confirm(now clock.Instant) {
-	if s.machine.IsAccepted() || s.failure != nil {
+	if s.IsAccepted() || s.HasEnded() {
 		return
 	}
 	if host, isHost := s.side.(*hostEnd); isHost {
 		host.session.confirmed.Add(s.id.Number)
-		s.machine.Accept(now)
+		s.activate().Accept(now)
 	}
 }
 
 // Reject refuses the client's dial with the code and message of cause, or with
 // REJECTED if cause has no code. It fails after Confirm.
 func (s *Stream) Reject(now clock.Instant, cause error) error {
-	if s.machine.IsAccepted() {
+	if s.IsAccepted() {
 		return apierror.New(apierror.Conflict, "the stream is already confirmed")
 	}
 	if cause == nil {
@@ -77,30 +75,31 @@ func (h *hostEnd) attach(now clock.Instant, owner *association, route stream.Rou
 	h.leaveCircuit()
 	h.association = owner
 	h.sequence = header.Sequence
-	h.expiresAt = clock.Never
-	owner.streams[h.sequence] = circuit{host: h, index: header.Index, keyPrefix: header.KeyPrefix, identity: header.Identity, isOpen: !h.HasEnded()}
-	h.machine.Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
+	h.index = header.Index
+	h.active.expiresAt = clock.Never
+	owner.streams.Set(h.sequence, h)
+	h.activate().Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
 }
 
 func (h *hostEnd) leaveCircuit() {
+	h.activate().Detach()
 	if h.association != nil {
-		delete(h.association.streams, h.sequence)
+		h.association.streams.Delete(h.sequence)
 		h.association = nil
 	}
-	h.machine.Detach()
 }
 
 // closeCircuit applies a router's close: CIRCUIT_LOST leaves the client resumeWithin to resume, and any other cause resets.
 func (h *hostEnd) closeCircuit(now clock.Instant, cause error, resumeWithin time.Duration) {
-	canResume := h.failure == nil && errors.Is(cause, apierror.CircuitLost)
-	if canResume && h.machine.IsWriteClosed() {
+	canResume := !h.HasEnded() && errors.Is(cause, apierror.CircuitLost)
+	if canResume && h.getStatus().IsWriteClosed() {
 		// A client closes its circuit right after its last acknowledgment, which this close may have overtaken.
-		h.machine.Detach()
+		h.activate().Detach()
 	} else {
 		h.leaveCircuit()
 	}
 	if canResume {
-		h.expiresAt = min(h.expiresAt, now.Add(resumeWithin))
+		h.active.expiresAt = min(h.active.expiresAt, now.Add(resumeWithin))
 	} else {
 		h.fail(now, cause)
 	}
@@ -110,18 +109,14 @@ func (h *hostEnd) closeCircuit(now clock.Instant, cause error, resumeWithin time
 // openSegment decrypts and parses a segment from the client, and reports whether it is authentic.
 func (h *hostEnd) openSegment(workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) bool {
 	if envelope.Form == secure.FormHello {
-		if h.session == nil {
-			return false
-		}
-		_, isAuthentic := h.session.openSegment(workspace, envelope, incoming)
-		return isAuthentic
+		return h.session != nil && h.session.openEarlySegment(workspace, envelope, incoming)
 	}
-	if !h.key.Open(workspace, secure.FromClient, envelope) || incoming.Parse(envelope.Counter, workspace.Buffer) != nil {
+	if !openSegment(&h.key, secure.FromClient, workspace, envelope, incoming) {
 		return false
 	}
 	if h.session != nil {
 		h.session.reply = nil
-		if h.machine.IsAccepted() {
+		if h.IsAccepted() {
 			h.session = nil
 		}
 	}
@@ -135,7 +130,7 @@ func (h *hostEnd) ComputeOpenOverhead() int { return 0 }
 func (h *hostEnd) Transmit(now clock.Instant, route stream.Route, flags protocol.Flags, segment stream.Segment) {
 	envelope := secure.Envelope{Form: secure.FormData}
 	if h.session != nil && h.session.reply != nil {
-		envelope = secure.Envelope{Form: secure.FormReply, Handshake: h.session.reply}
+		envelope = secure.Envelope{Form: secure.FormReply, Handshake: h.session.reply[:]}
 	}
 	workspace := seal(&h.key, secure.FromHost, envelope, &segment)
 	h.sendSegment(now, route, flags, workspace.Buffer)
@@ -146,40 +141,46 @@ func (h *hostEnd) sendSegment(now clock.Instant, route stream.Route, flags proto
 	h.association.send(now, route, flags, protocol.Header{Kind: protocol.KindSegment, Identity: h.caller.Identity, Sequence: h.sequence}, segment)
 }
 
-func (h *hostEnd) getNames() (local, remote string) { return h.listener.config.Service, h.caller.Name }
+func (h *hostEnd) getNames() (local, remote string) {
+	return h.listener.config.Service, h.caller.Name()
+}
 
 func (h *hostEnd) getSilenceLimit() time.Duration { return protocol.ResumeTimeout }
 
-func (h *hostEnd) getExpiry() clock.Instant { return h.expiresAt }
+func (h *hostEnd) getEndpoint() *Endpoint { return h.listener.endpoint }
+
+func (h *hostEnd) getAccount() *stream.Account { return &h.account.Account }
+
+func (h *hostEnd) getRoutes() *stream.Routes { return &h.association.routes }
+
+func (h *hostEnd) handleClose() { h.listener.lingeringCount++ }
 
 // handleOverdue asks for a new path once a probe on each known one has failed.
 func (h *hostEnd) handleOverdue(now clock.Instant) {
-	if h.association != nil && h.machine.PingCount() > 1 && !h.association.routes.IsProvenSince(h.machine.SilentSince()) {
+	if h.association != nil && h.active != nil && h.activate().PingCount() > 1 && !h.association.routes.IsProvenSince(h.activate().SilentSince()) {
 		h.association.requestPath(now)
 	}
 }
 
 func (h *hostEnd) abort(now clock.Instant, cause error) {
-	if h.machine.IsAccepted() {
-		h.machine.Abort(now, abortCause)
+	if h.IsAccepted() {
+		h.activate().Abort(now, abortCause)
 		return
 	}
 	if code, isCoded := errors.AsType[apierror.Code](cause); !isCoded || code == apierror.CircuitLost {
 		cause = apierror.New(apierror.Rejected, "%v", cause)
 	}
-	h.machine.Stop()
+	h.activate().Stop()
 	refusal := h.session.sealRefusal(h.id.Number, cause)
 	if h.association != nil {
-		h.sendSegment(now, h.machine.Route(), 0, refusal)
+		h.sendSegment(now, h.activate().Route(), 0, refusal)
 	}
 }
 
 func (h *hostEnd) handleEnd(now clock.Instant, _ error) {
-	h.expiresAt = clock.Never
-	if h.association != nil {
-		ended := h.association.streams[h.sequence]
-		ended.isOpen = false
-		h.association.streams[h.sequence] = ended
+	h.active.expiresAt = clock.Never
+	if h.getStatus().IsClosed() {
+		h.listener.lingeringCount--
 	}
 	h.listener.retireStream(now, h)
 }

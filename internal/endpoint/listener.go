@@ -3,13 +3,16 @@ package endpoint
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -56,18 +59,20 @@ type Listener struct {
 	handshakes map[secure.SessionID]*handshake
 	sessions   map[secure.SessionID]*session
 	// sessionQueue holds sessions, oldest first.
-	sessionQueue []*session
-	// forgottenBefore is the latest token expiry of a session that was removed.
-	forgottenBefore time.Time
+	sessionQueue fifo.Queue[*session]
+	// forgottenBeforeMs is the latest token expiry of a session that was removed.
+	forgottenBeforeMs int64
 
 	// streams holds the open streams, which number openCount, and those in endedQueue.
 	streams    map[secure.StreamID]*hostEnd
 	openCount  int
-	endedQueue []endedStream
+	endedQueue fifo.Queue[endedStream]
+	// lingeringCount counts the streams for which IsLingering is true.
+	lingeringCount int
 	// sweepTimer is scheduled while either queue has an entry.
 	sweepTimer clock.Timer
 
-	associations  map[associationKey]*association
+	associations  ordered.Map[associationKey, *association]
 	lastRequestID uint64
 	// headerBuffer is reused for each frame.
 	headerBuffer []byte
@@ -87,14 +92,14 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 		return nil, err
 	}
 	listener := &Listener{
-		endpoint:     e,
-		config:       config,
-		key:          key,
-		binding:      protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
-		handshakes:   map[secure.SessionID]*handshake{},
-		sessions:     map[secure.SessionID]*session{},
-		streams:      map[secure.StreamID]*hostEnd{},
-		associations: map[associationKey]*association{},
+		endpoint:          e,
+		forgottenBeforeMs: math.MinInt64,
+		config:            config,
+		key:               key,
+		binding:           protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
+		handshakes:        map[secure.SessionID]*handshake{},
+		sessions:          map[secure.SessionID]*session{},
+		streams:           map[secure.StreamID]*hostEnd{},
 	}
 	e.lastSerial++
 	listener.serial = e.lastSerial
@@ -122,24 +127,18 @@ func (l *Listener) SetRouters(now clock.Instant, routers []ids.Router) {
 		return
 	}
 	l.routers = slices.Clone(routers)
-	for _, each := range l.listAssociations() {
-		each.applyRouters(now)
-	}
+	visitInSteps(l.endpoint, now, &l.associations, stepSize, func(now clock.Instant, batch []*association) {
+		for _, each := range batch {
+			each.applyRouters(now)
+		}
+	})
 }
 
 // StreamCount returns the streams that have not ended.
 func (l *Listener) StreamCount() int { return l.openCount }
 
 // CountLingering returns the streams for which IsLingering is true.
-func (l *Listener) CountLingering() int {
-	count := 0
-	for _, host := range l.streams {
-		if host.IsLingering() {
-			count++
-		}
-	}
-	return count
-}
+func (l *Listener) CountLingering() int { return l.lingeringCount }
 
 // Drain refuses new streams. The others go on, and can resume.
 func (l *Listener) Drain(now clock.Instant) {
@@ -163,14 +162,14 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 		host.Fail(now, cause)
 		l.removeStream(host)
 	}
-	for _, each := range l.associations {
+	for _, each := range l.associations.Values() {
 		l.endpoint.config.Timers.Cancel(&each.timer)
 	}
-	for len(l.sessionQueue) > 0 {
+	for !l.sessionQueue.IsEmpty() {
 		l.removeOldestSession()
 	}
-	l.endedQueue = nil
-	clear(l.associations)
+	l.endedQueue = fifo.Queue[endedStream]{}
+	l.associations = ordered.Map[associationKey, *association]{}
 	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
 	delete(l.endpoint.listeners, l.binding)
 }
@@ -183,7 +182,7 @@ func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
 	}
 	if !isWithinShare(payer.streamCount, e.config.StreamLimit, e.usage.streamCount, maxStreamCount) {
 		return apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
-			caller.Name, payer.streamCount, e.config.StreamLimit)
+			caller.Name(), payer.streamCount, e.config.StreamLimit)
 	}
 	return nil
 }
@@ -192,14 +191,14 @@ func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
 func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 	l.openCount--
 	l.endpoint.charge(host.account, usage{streamCount: -1})
-	if host.machine.IsAccepted() {
-		l.endedQueue = append(l.endedQueue, endedStream{host, now})
+	if host.IsAccepted() {
+		l.endedQueue.Push(endedStream{host, now})
 		l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(2*endedRetention))
 	} else {
 		l.removeStream(host)
 	}
-	if len(l.endedQueue) > maxEndedCount {
-		l.removeOldestEnded()
+	if l.endedQueue.Len() > maxEndedCount {
+		l.removeStream(l.endedQueue.Pop().host)
 	}
 	l.config.Output.HandleStreamEnd(now, &host.Stream)
 	if l.isDraining && !l.isClosed && l.openCount == 0 {
@@ -207,33 +206,34 @@ func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 	}
 }
 
-func (l *Listener) removeOldestEnded() {
-	l.removeStream(l.endedQueue[0].host)
-	l.endedQueue[0] = endedStream{}
-	l.endedQueue = l.endedQueue[1:]
-}
-
 func (l *Listener) removeStream(host *hostEnd) {
 	host.leaveCircuit()
-	l.endpoint.config.Timers.Cancel(&host.timer)
-	host.key.Evict(host.machine.MaxCounter())
+	l.endpoint.config.Timers.Cancel(&host.active.timer)
+	host.key.Evict(host.activate().MaxCounter())
 	host.key = secure.StreamKey{}
 	host.session = nil
 	delete(l.streams, host.id)
 }
 
-// sweep removes ended streams and expired sessions.
+// sweep removes up to stepSize ended streams and expired sessions.
 func (l *Listener) sweep(now clock.Instant) {
-	for len(l.endedQueue) > 0 && now.Sub(l.endedQueue[0].endedAt) >= endedRetention {
-		l.removeOldestEnded()
-	}
 	clusterTime := l.endpoint.trust.ClusterTime()
-	for len(l.sessionQueue) > 0 && clusterTime.Sub(l.sessionQueue[0].tokenExpiry) >= sessionRetention {
-		l.removeOldestSession()
+	for removedCount := range stepSize + 1 {
+		if removedCount == stepSize {
+			l.endpoint.config.Timers.Schedule(&l.sweepTimer, now)
+			return
+		}
+		if !l.endedQueue.IsEmpty() && now.Sub(l.endedQueue.Peek().endedAt) >= endedRetention {
+			l.removeStream(l.endedQueue.Pop().host)
+		} else if !l.sessionQueue.IsEmpty() && clusterTime.Sub(time.UnixMilli(l.sessionQueue.Peek().tokenExpiryMs)) >= sessionRetention {
+			l.removeOldestSession()
+		} else {
+			break
+		}
 	}
-	if len(l.endedQueue) > 0 {
+	if !l.endedQueue.IsEmpty() {
 		l.endpoint.config.Timers.Schedule(&l.sweepTimer, now.Add(endedRetention))
-	} else if len(l.sessionQueue) > 0 {
+	} else if !l.sessionQueue.IsEmpty() {
 		l.endpoint.config.Timers.Schedule(&l.sweepTimer, now.Add(sessionRetention))
 	}
 }

@@ -22,8 +22,13 @@ const (
 	NetworkUDP = "udp"
 )
 
-// maxCauseSize bounds the message of a refusal.
-const maxCauseSize = 512
+const (
+	// maxCauseSize bounds the message of a refusal.
+	maxCauseSize = 512
+	// maxLazyTimerDistance is the time to a deadline within which a timer is not postponed, but fires early.
+	// A transfer then moves its timer once in a round trip, and a request with its reply causes no wake-up.
+	maxLazyTimerDistance = time.Second
+)
 
 // ErrReset means that the stream ended before both directions were complete.
 var ErrReset = errors.New("stream reset")
@@ -57,13 +62,17 @@ type Observer interface{ HandleChange() }
 type side interface {
 	stream.Output
 	flush(now clock.Instant)
-	// getNames returns the names of this end and of the other.
+	getEndpoint() *Endpoint
+	getAccount() *stream.Account
+	// getRoutes returns the routes of a stream that has a circuit.
+	getRoutes() *stream.Routes
+	// getNames returns the names of this end and of the other. It needs no lock.
 	getNames() (local, remote string)
 	// getSilenceLimit returns for how long the peer may leave probes unanswered.
 	getSilenceLimit() time.Duration
-	// getExpiry returns when a stream without a circuit ends, or clock.Never.
-	getExpiry() clock.Instant
 	handleOverdue(now clock.Instant)
+	// handleClose is called once, when Close leaves a stream lingering.
+	handleClose()
 	// abort stops the machine and tells the peer.
 	abort(now clock.Instant, cause error)
 	// handleEnd is called once. cause is nil for a stream that completed.
@@ -72,29 +81,36 @@ type side interface {
 
 // Stream is one end of a byte stream or of a flow of datagrams. While idle it has no timer and no buffer.
 type Stream struct {
-	endpoint *Endpoint
 	side     side
 	observer Observer
-	machine  stream.Machine
-	timer    clock.Timer
-	id       secure.StreamID
-	key      secure.StreamKey
-	// datagrams is nil for a byte stream.
-	datagrams   *secure.ReplayWindow
-	destination string
-	// failure is set once the stream has ended, and is errPeerClosed if it completed.
-	failure error
+	// active is nil while the stream is idle, and idle is valid only then.
+	active *activity
+	idle   stream.Snapshot
+	// options is nil for a byte stream without a destination. It never changes.
+	options *streamOptions
+	id      secure.StreamID
+	key     secure.StreamKey
+	// serial orders the streams of a listener.
+	serial uint32
 }
 
-func (s *Stream) initialize(endpoint *Endpoint, own side, account *stream.Account, isHost, isPacketFlow bool) {
-	s.endpoint = endpoint
+type streamOptions struct {
+	destination  string
+	isPacketFlow bool
+	// datagrams is used only if isPacketFlow.
+	datagrams secure.ReplayWindow
+}
+
+func (s *Stream) initialize(own side, isHost, isPacketFlow bool, destination string) {
 	s.side = own
-	s.machine.Initialize(own, account, isHost)
-	s.timer.Fire = s.handleTimer
-	if isPacketFlow {
-		s.datagrams = &secure.ReplayWindow{}
+	s.attachActivity()
+	s.active.machine.Initialize(own, own.getAccount(), isHost)
+	if isPacketFlow || destination != "" {
+		s.options = &streamOptions{destination: destination, isPacketFlow: isPacketFlow}
 	}
 }
+
+func (s *Stream) isPacketFlow() bool { return s.options != nil && s.options.isPacketFlow }
 
 // seal leaves the encryption of segment in a workspace, which the caller returns to workspacePool.
 func seal(key *secure.StreamKey, direction secure.Direction, envelope secure.Envelope, segment *stream.Segment) *secure.Workspace {
@@ -107,22 +123,27 @@ func seal(key *secure.StreamKey, direction secure.Direction, envelope secure.Env
 	return workspace
 }
 
+// openSegment decrypts envelope into workspace, parses it into incoming, and reports whether it is authentic.
+func openSegment(key *secure.StreamKey, direction secure.Direction, workspace *secure.Workspace, envelope *secure.Envelope, incoming *stream.Segment) bool {
+	return key.Open(workspace, direction, envelope) && incoming.Parse(envelope.Counter, workspace.Buffer) == nil
+}
+
 // receive applies an authentic segment. The caller must call update.
 func (s *Stream) receive(now clock.Instant, route stream.Route, flags protocol.Flags, incoming *stream.Segment) {
-	if incoming.Has(stream.FlagDatagram) && (s.datagrams == nil || !s.datagrams.Admit(incoming.Counter)) {
+	if incoming.Has(stream.FlagDatagram) && (!s.isPacketFlow() || !s.options.datagrams.Admit(incoming.Counter)) {
 		return
 	}
-	err := s.machine.Receive(now, route, flags, incoming)
+	err := s.activate().Receive(now, route, flags, incoming)
 	hasStreamData := len(incoming.Payload) > 0 && !incoming.Has(stream.FlagDatagram|stream.FlagReset)
 	switch {
-	case s.failure != nil:
+	case s.HasEnded():
 	case err != nil:
 		s.fail(now, err)
-	case s.datagrams != nil && hasStreamData:
-		s.machine.DiscardInput()
+	case s.isPacketFlow() && hasStreamData:
+		s.activate().DiscardInput()
 		s.fail(now, fmt.Errorf("%w: a flow of datagrams got stream data", stream.ErrProtocol))
 	case incoming.Has(stream.FlagReset):
-		s.machine.AcknowledgeReset(now, route)
+		s.activate().AcknowledgeReset(now, route)
 		s.end(now, decodeCause(incoming.Payload))
 	}
 }
@@ -130,23 +151,31 @@ func (s *Stream) receive(now clock.Instant, route stream.Route, flags protocol.F
 // update sends what is due after any change, also on the streams that waited for this one.
 func (s *Stream) update(now clock.Instant) {
 	s.flush(now)
-	for waiter := s.machine.TakeWaiter(); waiter != nil; waiter = s.machine.TakeWaiter() {
+	account := s.side.getAccount()
+	for waiter := account.TakeWaiter(); waiter != nil; waiter = account.TakeWaiter() {
 		waiter.(side).flush(now)
 	}
 }
 
-// flush sends what is due, and sets the timer.
+// flush sends what is due, and then sets the timer or deactivates the stream.
 func (s *Stream) flush(now clock.Instant) {
-	if s.failure == nil && s.machine.IsAccepted() && s.machine.IsComplete() {
-		s.machine.Finish(now)
+	active := s.active
+	if active == nil {
+		return
+	}
+	machine := &active.machine
+	if active.failure == nil && machine.IsAccepted() && machine.IsComplete() {
+		machine.Finish(now)
 		s.end(now, nil)
 	}
-	s.machine.Flush(now)
-	timers := s.endpoint.config.Timers
-	if deadline := min(s.machine.Deadline(), s.side.getExpiry()); deadline == clock.Never {
-		timers.Cancel(&s.timer)
+	machine.Flush(now)
+	if deadline := min(machine.Deadline(), active.expiresAt); deadline.Sub(now) > maxLazyTimerDistance {
+		active.timers.Schedule(&active.timer, deadline)
 	} else {
-		timers.ScheduleBy(&s.timer, deadline)
+		active.timers.ScheduleBy(&active.timer, deadline)
+	}
+	if machine.IsIdle() && !active.timer.IsScheduled() {
+		s.deactivate()
 	}
 }
 
@@ -157,38 +186,38 @@ func (s *Stream) notifyObserver() {
 }
 
 func (s *Stream) handleTimer(now clock.Instant) {
-	if now >= s.side.getExpiry() {
+	if now >= s.active.expiresAt {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the client lost its circuit and did not resume"))
 		return
 	}
-	if silence := s.machine.MeasureSilence(now); silence >= s.side.getSilenceLimit() && s.failure == nil {
+	if silence := s.activate().MeasureSilence(now); silence >= s.side.getSilenceLimit() && !s.HasEnded() {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}
-	s.machine.Excuse(now, s.endpoint.config.Timers)
-	isOverdue := s.machine.Advance(now)
+	s.activate().Excuse(now, s.active.timers)
+	isOverdue := s.activate().Advance(now)
 	s.update(now)
-	if isOverdue && s.failure == nil {
+	if isOverdue && !s.HasEnded() {
 		s.side.handleOverdue(now)
 	}
 }
 
 // end records the outcome of a stream whose machine has stopped.
 func (s *Stream) end(now clock.Instant, cause error) {
-	s.failure = errPeerClosed
+	s.active.failure = errPeerClosed
 	if cause != nil {
-		s.failure = fmt.Errorf("%w: %w", ErrReset, cause)
+		s.active.failure = fmt.Errorf("%w: %w", ErrReset, cause)
 	}
-	if !s.machine.IsAccepted() {
-		s.machine.DiscardInput()
+	if !s.IsAccepted() {
+		s.activate().DiscardInput()
 	}
-	s.key.Evict(s.machine.MaxCounter())
+	s.key.Evict(s.activate().MaxCounter())
 	s.notifyObserver()
 	s.side.handleEnd(now, cause)
 }
 
 func (s *Stream) fail(now clock.Instant, cause error) {
-	if s.failure == nil {
+	if !s.HasEnded() {
 		s.side.abort(now, cause)
 		s.end(now, cause)
 	}
@@ -203,7 +232,7 @@ func (s *Stream) Fail(now clock.Instant, cause error) {
 // Abort is Fail that also discards the unread data.
 func (s *Stream) Abort(now clock.Instant) {
 	s.Fail(now, net.ErrClosed)
-	s.machine.DiscardInput()
+	s.activate().DiscardInput()
 }
 
 // SetObserver replaces the observer.
@@ -211,7 +240,7 @@ func (s *Stream) SetObserver(observer Observer) { s.observer = observer }
 
 // IsReadable reports whether Read has data, EOF or an error to return.
 func (s *Stream) IsReadable() bool {
-	return s.machine.HasUnreadData() || s.machine.IsInputComplete() || s.failure != nil
+	return s.getStatus().HasUnreadData() || s.getStatus().IsInputComplete() || s.HasEnded()
 }
 
 // Read moves received data, or one datagram, to buffer. It returns 0 and no error
@@ -221,42 +250,42 @@ func (s *Stream) Read(now clock.Instant, buffer []byte) (int, error) {
 	s.confirm(now)
 	defer s.update(now)
 	switch {
-	case s.machine.HasUnreadData() && s.datagrams != nil:
-		return s.machine.ReadDatagram(buffer), nil
-	case s.machine.HasUnreadData():
-		return s.machine.Read(now, buffer), nil
-	case s.machine.HasDiscardedInput() && s.failure == nil:
+	case s.getStatus().HasUnreadData() && s.isPacketFlow():
+		return s.activate().ReadDatagram(buffer), nil
+	case s.getStatus().HasUnreadData():
+		return s.activate().Read(now, buffer), nil
+	case s.activate().HasDiscardedInput() && !s.HasEnded():
 		return 0, net.ErrClosed
-	case s.machine.IsInputComplete() && !s.machine.HasDiscardedInput():
+	case s.getStatus().IsInputComplete() && !s.activate().HasDiscardedInput():
 		return 0, io.EOF
 	}
-	return 0, s.failure
+	return 0, s.getFailure()
 }
 
 // Write queues as much of data as fits. On a flow it sends one datagram, or drops it. At a host it implies Confirm.
 func (s *Stream) Write(now clock.Instant, data []byte) (int, error) {
 	switch {
-	case s.failure != nil:
-		return 0, s.failure
-	case s.machine.IsWriteClosed():
+	case s.HasEnded():
+		return 0, s.getFailure()
+	case s.getStatus().IsWriteClosed():
 		return 0, errWriteClosed
-	case s.datagrams != nil && len(data) > stream.MaxDatagramSize:
+	case s.isPacketFlow() && len(data) > stream.MaxDatagramSize:
 		return 0, apierror.New(apierror.InvalidArgument, "datagram is too large: size=%d limit=%d", len(data), stream.MaxDatagramSize)
 	}
 	s.confirm(now)
 	defer s.update(now)
-	if s.datagrams == nil {
-		return s.machine.Write(data), nil
+	if !s.isPacketFlow() {
+		return s.activate().Write(data), nil
 	}
-	s.machine.WriteDatagram(now, data)
+	s.activate().WriteDatagram(now, data)
 	return len(data), nil
 }
 
 // CloseWrite makes the peer read io.EOF after the queued data. At a host it implies Confirm.
 func (s *Stream) CloseWrite(now clock.Instant) {
 	s.confirm(now)
-	if s.failure == nil {
-		s.machine.CloseWrite()
+	if !s.HasEnded() {
+		s.activate().CloseWrite()
 	}
 	s.update(now)
 }
@@ -265,26 +294,32 @@ func (s *Stream) CloseWrite(now clock.Instant) {
 // writes fail. Queued data is still delivered. Before the stream is accepted, it is Fail.
 func (s *Stream) Close(now clock.Instant) {
 	switch {
-	case s.failure != nil:
-		s.machine.DiscardInput()
-	case !s.machine.IsAccepted():
+	case s.HasEnded():
+		s.activate().DiscardInput()
+	case !s.IsAccepted():
 		s.fail(now, net.ErrClosed)
-	default:
-		s.machine.Close(now)
+	case !s.getStatus().IsClosed():
+		s.activate().Close(now)
+		s.side.handleClose()
 	}
 	s.update(now)
 }
 
 // Network returns NetworkTCP or NetworkUDP.
 func (s *Stream) Network() string {
-	if s.datagrams != nil {
+	if s.isPacketFlow() {
 		return NetworkUDP
 	}
 	return NetworkTCP
 }
 
 // Destination returns what the client dialed within the service, or "".
-func (s *Stream) Destination() string { return s.destination }
+func (s *Stream) Destination() string {
+	if s.options == nil {
+		return ""
+	}
+	return s.options.destination
+}
 
 // PeerName returns the verified identity name at a host, and the service's name at a client.
 func (s *Stream) PeerName() string {
@@ -293,31 +328,31 @@ func (s *Stream) PeerName() string {
 }
 
 // IsAccepted reports whether the host has confirmed the stream.
-func (s *Stream) IsAccepted() bool { return s.machine.IsAccepted() }
+func (s *Stream) IsAccepted() bool { return s.getStatus().IsAccepted() }
 
 // HasEnded reports whether the stream has completed or was reset.
-func (s *Stream) HasEnded() bool { return s.failure != nil }
+func (s *Stream) HasEnded() bool { return s.getFailure() != nil }
 
 // Err returns why the stream was reset, or nil if it is open or has completed.
 func (s *Stream) Err() error {
-	if errors.Is(s.failure, errPeerClosed) {
+	if errors.Is(s.getFailure(), errPeerClosed) {
 		return nil
 	}
-	return s.failure
+	return s.getFailure()
 }
 
 // IsLingering reports whether Close was called and the stream has not yet ended.
-func (s *Stream) IsLingering() bool { return s.machine.IsClosed() && s.failure == nil }
+func (s *Stream) IsLingering() bool { return s.getStatus().IsClosed() && !s.HasEnded() }
 
 // Hurry makes a lingering stream end as soon as it can.
 func (s *Stream) Hurry(now clock.Instant) {
-	s.machine.Hurry(now)
+	s.activate().Hurry(now)
 	s.update(now)
 }
 
 // CloseError returns why a stream was reset after Close with data still unacknowledged, or nil.
 func (s *Stream) CloseError() error {
-	if !s.machine.IsClosed() || s.machine.IsDelivered() {
+	if !s.getStatus().IsClosed() || s.getStatus().IsDelivered() {
 		return nil
 	}
 	return s.Err()

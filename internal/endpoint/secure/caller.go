@@ -2,7 +2,10 @@ package secure
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
+
+	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -11,10 +14,12 @@ import (
 
 // Caller is a device whose token and key a listener has verified. It is immutable.
 type Caller struct {
-	Identity   ids.Identity
-	KeyPrefix  uint64
-	Name       string
-	Attributes []string
+	Identity ids.Identity
+	// nameSize is the size of the name, at the start of texts. Each attribute follows, after its size in two bytes.
+	// One string is a third of the objects that the collector would otherwise mark for each caller.
+	nameSize  uint32
+	texts     string
+	KeyPrefix uint64
 	// expiresAtMs is the earlier expiry of the token and the grant, in cluster time.
 	expiresAtMs   int64
 	tokenExpiryMs int64
@@ -24,6 +29,28 @@ type Caller struct {
 
 // TokenExpiry returns when the caller's token expires, in cluster time.
 func (c *Caller) TokenExpiry() time.Time { return time.UnixMilli(c.tokenExpiryMs) }
+
+// Name returns the identity's name.
+func (c *Caller) Name() string { return c.texts[:c.nameSize] }
+
+// Attributes returns the identity's attributes in a new slice.
+func (c *Caller) Attributes() []string {
+	var attributes []string
+	input := cryptobyte.String(c.texts[c.nameSize:])
+	for attribute := cryptobyte.String(nil); input.ReadUint16LengthPrefixed(&attribute); {
+		attributes = append(attributes, string(attribute))
+	}
+	return attributes
+}
+
+// encodeTexts returns Caller.texts. token.MaxSessionSize keeps each size within two bytes.
+func encodeTexts(session *token.Session) string {
+	texts := append(make([]byte, 0, 128), session.IdentityName...)
+	for _, attribute := range session.Attributes {
+		texts = append(binary.BigEndian.AppendUint16(texts, uint16(len(attribute))), attribute...)
+	}
+	return string(texts)
+}
 
 // VerifyCaller checks that the sender of hello holds the key of a token that,
 // by itself or with a grant, allows a dial of service. Call CheckCaller too.
@@ -38,8 +65,8 @@ func (v Verifier) VerifyCaller(hello *Hello, service ids.Service) (*Caller, erro
 	caller := &Caller{
 		Identity:      session.IdentityID,
 		KeyPrefix:     token.KeyPrefix(session.PublicKey),
-		Name:          session.IdentityName,
-		Attributes:    session.Attributes,
+		nameSize:      uint32(len(session.IdentityName)),
+		texts:         encodeTexts(&session),
 		expiresAtMs:   session.ExpiresAt.UnixMilli(),
 		tokenExpiryMs: session.ExpiresAt.UnixMilli(),
 		signers:       [2]token.KeyID{session.KeyID, session.KeyID},
@@ -76,7 +103,7 @@ func (v Verifier) CheckCaller(caller *Caller) error {
 		}
 	}
 	if overdue := v.Now.Sub(time.UnixMilli(caller.expiresAtMs)); overdue >= 0 {
-		return apierror.New(apierror.Unauthenticated, "the session token or grant of identity=%q expired %s ago", caller.Name, overdue.Round(time.Millisecond))
+		return apierror.New(apierror.Unauthenticated, "the session token or grant of identity=%q expired %s ago", caller.Name(), overdue.Round(time.Millisecond))
 	}
 	return nil
 }

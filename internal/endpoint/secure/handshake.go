@@ -173,8 +173,11 @@ func (k ListenerKey) OpenHello(session SessionID, message []byte) (*Hello, error
 	return hello, nil
 }
 
-// Complete derives the forward secret, and returns the second handshake message.
-func (h *Hello) Complete() ([]byte, error) {
+// Reply is the second handshake message.
+type Reply [publicKeySize]byte
+
+// Complete derives the forward secret, and returns the reply.
+func (h *Hello) Complete() (*Reply, error) {
 	replyKey, err := handshakeKEM.NewPublicKey(h.replyKey)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "the caller's reply key is invalid: %v", err)
@@ -184,5 +187,5 @@ func (h *Hello) Complete() ([]byte, error) {
 		return nil, fmt.Errorf("answer handshake: %w", err)
 	}
 	h.Keys.deriveForward(sender)
-	return reply, nil
+	return (*Reply)(reply), nil
 }

@@ -100,6 +100,9 @@ func (k *StreamKey) getCipher(counter uint64) cipher.AEAD {
 	return cached.aead
 }
 
+// Expand puts the key in the cache, so that its next use need not. It is safe for concurrent use.
+func (k *StreamKey) Expand() { k.getCipher(0) }
+
 // Evict removes the key from the cache, for every counter up to maxCounter.
 func (k *StreamKey) Evict(maxCounter uint64) {
 	for epoch := range min(maxCounter>>epochShift+1, uint64(len(cipherCache))) {

@@ -103,7 +103,7 @@ func TestListenerKeyDoesNotOpenLaterData(t *testing.T) {
 	recorded := client.Hello()
 	host := mustSucceed(listener.OpenHello(client.ID, recorded))
 	reply := mustSucceed(host.Complete())
-	segment := sealSegment(host.Keys.DeriveKey(1), FromHost, Envelope{Form: FormReply, Handshake: reply, Counter: 1})
+	segment := sealSegment(host.Keys.DeriveKey(1), FromHost, Envelope{Form: FormReply, Handshake: reply[:], Counter: 1})
 	if client.OpenReply(&Workspace{}, 2, segment) || !client.OpenReply(&Workspace{}, 1, segment) || client.replyKey != nil {
 		t.Fatal("the reply completes the handshake for the wrong stream, or not for its own")
 	}
@@ -160,8 +160,8 @@ func TestNumberSetNeverForgets(t *testing.T) {
 		}
 		isExact := limit <= 2*maxRangeCount
 		for number := range limit {
-			if contains := set.Contains(number); contains != added[number] && (isExact || !contains) || len(set.ranges) > maxRangeCount {
-				t.Fatalf("limit=%d number=%d contains=%t range_count=%d", limit, number, contains, len(set.ranges))
+			if contains := set.Contains(number); contains != added[number] && (isExact || !contains) || len(*set.others) > maxRangeCount {
+				t.Fatalf("limit=%d number=%d contains=%t range_count=%d", limit, number, contains, len(*set.others))
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 )
 
 const (
@@ -47,7 +48,7 @@ type Account struct {
 	used   int64
 	// flightSize is the bytes that the streams have in flight. waiters is a FIFO of those that maxAccountFlight stops.
 	flightSize int
-	waiters    []*Machine
+	waiters    fifo.Queue[*Machine]
 	probes     probeAllowance
 }
 

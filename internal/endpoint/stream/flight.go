@@ -41,26 +41,23 @@ func (m *Machine) acquireTurn(now clock.Instant) bool {
 	m.chargeFlight(now)
 	account := m.account
 	isExempt := m.sender.flightSize() == 0 && m.sender.buffer.size() <= maxExemptSize
-	if isExempt || (account.flightSize < maxAccountFlight && (m.flight.hasTurn || len(account.waiters) == 0)) {
+	if isExempt || (account.flightSize < maxAccountFlight && (m.flight.hasTurn || account.waiters.IsEmpty())) {
 		return true
 	}
 	if !m.flight.isWaiting {
 		m.flight.isWaiting = true
-		account.waiters = append(account.waiters, m)
+		account.waiters.Push(m)
 	}
 	return false
 }
 
-// TakeWaiter returns the Output of a Machine of the same Account that may now
-// send, or nil. The caller must Flush that Machine, and call TakeWaiter again.
-func (m *Machine) TakeWaiter() Output {
-	account := m.account
-	if len(account.waiters) == 0 || account.flightSize >= maxAccountFlight {
+// TakeWaiter returns the Output of a Machine that may now send, or nil.
+// The caller must Flush that Machine, and call TakeWaiter again.
+func (a *Account) TakeWaiter() Output {
+	if a.waiters.IsEmpty() || a.flightSize >= maxAccountFlight {
 		return nil
 	}
-	next := account.waiters[0]
-	account.waiters[0] = nil
-	account.waiters = account.waiters[1:]
+	next := a.waiters.Pop()
 	next.flight.isWaiting = false
 	next.flight.hasTurn = true
 	return next.output

@@ -34,7 +34,7 @@ const (
 )
 
 // Machine is one end of a stream. After any call the caller must call Flush,
-// then TakeWaiter, and Advance at Deadline.
+// then Account.TakeWaiter, and Advance at Deadline.
 type Machine struct {
 	output  Output
 	account *Account
