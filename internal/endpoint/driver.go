@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/admission"
@@ -10,7 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
-// maxTimerHold is the time after which due timers let others take the lock.
+// maxTimerHold is the time after which due timers leave the lock to others, for as long again.
 const maxTimerHold = 200 * time.Microsecond
 
 var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
@@ -19,12 +20,16 @@ var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
 // timer. It has no goroutine. Timers, Now and Batch need the lock.
 type Driver struct {
 	// Lock order: mutex, then the locks of a transport.Conn or of a router.
-	mutex  sync.Mutex
-	now    clock.Instant
-	timers clock.Queue
-	// timer fires at wakeAt, which is at or before the deadline of timers.
+	mutex sync.Mutex
+	// waiterCount counts the goroutines that wait for mutex.
+	waiterCount atomic.Int32
+	now         clock.Instant
+	timers      clock.Queue
+	// timer fires at wakeAt, which is at or before the deadline of timers, or resumeAt.
 	timer  *eventloop.Task
 	wakeAt clock.Instant
+	// resumeAt is the end of the pause that follows a full maxTimerHold.
+	resumeAt clock.Instant
 	// batch holds the frames of the lock's holder, or is nil. Unlock flushes it if isBatchPooled.
 	batch         *transport.Batch
 	isBatchPooled bool
@@ -45,7 +50,11 @@ func (d *Driver) Lock() { d.LockWithBatch(nil) }
 
 // LockWithBatch is Lock for a caller that flushes batch itself.
 func (d *Driver) LockWithBatch(batch *transport.Batch) {
-	d.mutex.Lock()
+	if !d.mutex.TryLock() {
+		d.waiterCount.Add(1)
+		d.mutex.Lock()
+		d.waiterCount.Add(-1)
+	}
 	d.now = clock.ReadProcessClock()
 	d.batch = batch
 	d.isBatchPooled = false
@@ -53,7 +62,7 @@ func (d *Driver) LockWithBatch(batch *transport.Batch) {
 
 // Unlock sets the timer, releases the lock, and then writes the frames that were sent under it.
 func (d *Driver) Unlock() {
-	if deadline := d.timers.Deadline(); deadline < d.wakeAt && !d.isClosed {
+	if deadline := max(d.timers.Deadline(), d.resumeAt); deadline < d.wakeAt && !d.isClosed {
 		d.wakeAt = deadline
 		d.timer.ScheduleBy(deadline)
 	}
@@ -73,9 +82,15 @@ func (d *Driver) fireTimers() {
 	d.Lock()
 	defer d.Unlock()
 	d.wakeAt = clock.Never
-	// Unlock sets the timer again for those that remain.
-	for !d.isClosed && d.timers.Deadline() <= d.now && clock.ReadProcessClock().Sub(d.now) < maxTimerHold {
+	for !d.isClosed && d.timers.Deadline() <= d.now {
 		d.timers.FireNext(d.now)
+		if now := clock.ReadProcessClock(); now.Sub(d.now) >= maxTimerHold {
+			// Unlock sets the timer for the rest. Without a pause, a reader would get one frame for each hold.
+			if d.waiterCount.Load() > 0 {
+				d.resumeAt = now.Add(maxTimerHold)
+			}
+			return
+		}
 	}
 }
 
