@@ -263,7 +263,7 @@ func (a *Attachment) sendRequest(now clock.Instant, message *wirev1.DeviceMessag
 	delay := connectStagger
 	if message.GetResolve() != nil {
 		// The router's cache usually answers.
-		delay = a.detector.Latency.Timeout(overdueMargin)
+		delay = a.detector.Latency.Timeout(overdueMargin / 3)
 	}
 	a.expectBy(now, now.Add(delay))
 }

@@ -60,6 +60,12 @@ func comparePaths(a, b path) int {
 // findPair returns up to two paths to the egresses of key, in any order.
 func (f *routeFinder) findPair(key routeKey, hints constraints) [2]path {
 	pair := [2]path{f.findPath(key.first, hints), f.findPath(key.second, hints)}
+	for index, egress := range [...]ids.Router{key.first, key.second} {
+		// The links of a restarting egress return together. Without a route, the ingress would first have to hear of that.
+		if pair[index].isEmpty() && len(hints.avoidLinks) > 0 {
+			pair[index] = f.findPath(egress, constraints{avoidRouters: hints.avoidRouters})
+		}
+	}
 	if pair[0].isEmpty() || !pair[1].isEmpty() && comparePaths(pair[1], pair[0]) < 0 {
 		pair[0], pair[1] = pair[1], pair[0]
 	}

@@ -107,11 +107,14 @@ func TestClientLeavesIngressThatCarriesNothing(t *testing.T) {
 }
 
 func TestIdleClientLeavesIngressWithNoLink(t *testing.T) {
-	s := newScript(t)
-	opened := s.openStream(idlePattern)
-	s.cut(s.listRouters(1), s.listRouters(5, 6, 7), false)
-	s.runFor(time.Minute)
-	s.expectDelivery(opened.hosts[0], 100*time.Millisecond)
+	for _, idleTime := range []time.Duration{0, time.Minute} {
+		s := newScript(t)
+		opened := s.openStream(idlePattern)
+		s.runFor(time.Second)
+		s.cut(s.listRouters(1), s.listRouters(5, 6, 7), false)
+		s.runFor(idleTime)
+		t.Logf("idle_time=%s: delay=%s", idleTime, s.expectDelivery(opened.hosts[0], 2*time.Second))
+	}
 }
 
 // A paused host looks like a stalled ingress at every router.

@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 // While the egress is down, the ingress collects hints against its links. The egress has only one,
@@ -33,6 +36,34 @@ func TestRestartedEgressCarriesOpensAgain(t *testing.T) {
 					t.Errorf("path = %v, expected the restarted egress", opened.channel.Route().Path)
 				}
 			})
+		}
+	}
+}
+
+// In a large cluster the news of the egress's links takes up to protocol.StatusInterval, so the route must outlast the outage.
+func TestRestartedEgressNeedsNoNewRoute(t *testing.T) {
+	for seed := range 10 {
+		t.Setenv("HOLDFAST_SEED", fmt.Sprint(seed))
+		s := newScript(t, func(s *script) { s.isLargeCluster = true })
+		s.expectRequest(time.Second)
+		s.runFor(5*time.Second + s.drawDuration(0, time.Second))
+		egress := s.findRouter(3)
+		egress.crash(stateExited)
+		s.client.dial("alpha", requestPattern)
+		s.runFor(2 * time.Second)
+		egress.restart()
+		restartedAt := s.now
+		hasUsedEgress := func(each *transfer) bool {
+			return each.startedAt >= restartedAt && each.channel != nil && s.findHop(each, -1) == egress
+		}
+		for !slices.ContainsFunc(s.transfers, hasUsedEgress) {
+			if elapsed := s.now.Sub(restartedAt); elapsed > 200*time.Millisecond {
+				t.Fatalf("seed=%d: no reply has crossed the egress %s after its start", seed, elapsed)
+			}
+			for _, route := range []protocol.Route{protocol.RouteFirst, protocol.RouteSecond} {
+				s.client.dial("alpha", pattern{earlySize: 256, replySize: 1000, onlyRoute: &route})
+			}
+			s.runFor(25 * time.Millisecond)
 		}
 	}
 }

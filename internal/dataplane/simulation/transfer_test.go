@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	dialmachine "github.com/wirrin-logistics/holdfast/internal/device"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 const (
@@ -32,6 +33,8 @@ type pattern struct {
 	isKeptOpen bool
 	// clientPeriod and hostPeriod are the times between further writes, or 0.
 	clientPeriod, hostPeriod time.Duration
+	// onlyRoute is as in device.DialRequest.
+	onlyRoute *protocol.Route
 }
 
 // transfer is one dial, and the streams that it creates.
@@ -110,6 +113,7 @@ func (d *device) dial(service string, shape pattern) *transfer {
 	d.runStep(func(now clock.Instant) {
 		request := dialmachine.DialRequest{
 			Service: service, Network: endpoint.NetworkTCP, Destination: strconv.Itoa(t.number), EarlyData: t.generatePayload(true, 0, shape.earlySize),
+			OnlyRoute: shape.onlyRoute,
 		}
 		t.cancel = d.machine.Dial(now, request, t.finishDial)
 		d.runAfter(dialTimeout, func(now clock.Instant) { t.cancel(now, context.DeadlineExceeded) })

@@ -259,6 +259,7 @@ func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	if state.Up {
 		t.avoidedHops.Delete(hop)
 	} else {
+		t.links.ProbeLinks(now)
 		t.restoreDisplacedRoutes(now, hop.To)
 		t.failHop(now, hop)
 	}
@@ -269,6 +270,9 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 	if len(changes.AvoidedRouters) > 0 || len(changes.LostLinks) > 0 {
 		isLost := map[protocol.Hop]bool{}
 		for _, lost := range changes.LostLinks {
+			if ids.Router(lost.From) == t.Self || ids.Router(lost.To) == t.Self {
+				t.links.ProbeLinks(now)
+			}
 			isLost[protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}] = true
 			isLost[protocol.Hop{From: ids.Router(lost.To), To: ids.Router(lost.From)}] = true
 		}

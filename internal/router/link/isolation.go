@@ -43,9 +43,13 @@ func (t *Table) ProbeLinks(now clock.Instant) {
 		return
 	}
 	for _, link := range t.links.Values() {
-		link.detector.Expect(max(now, link.detector.ReceivedAt().Add(edgeTimers.MinMargin)))
-		t.Timers.ScheduleBy(&link.timer, link.detector.Deadline())
+		link.probeIfSilent(now)
 	}
+}
+
+func (l *Link) probeIfSilent(now clock.Instant) {
+	l.detector.Expect(max(now, l.detector.ReceivedAt().Add(edgeTimers.MinMargin)))
+	l.table.Timers.ScheduleBy(&l.timer, l.detector.Deadline())
 }
 
 // FindRoundTrip returns the round trip of the link to peer, if that is up.

@@ -149,6 +149,10 @@ func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Fl
 	if next != nil {
 		next.send(now, header.Flow(), flags, frame, nil)
 		t.forwardedCount++
+		if header.IsReturn && flags&protocol.FlagRepair != 0 {
+			// An ingress whose clients are idle learns only from a controller that its links have failed.
+			next.probeIfSilent(now)
+		}
 	}
 	if next == nil || !next.isUp {
 		t.ReportUnreachable(now, header)
