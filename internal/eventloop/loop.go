@@ -118,7 +118,8 @@ func (l *loop) work() {
 		l.runNextTask(now)
 	}
 	l.workerCount--
-	if l.isBusy {
+	// A remaining worker may be the poller's goroutine, and stay inside a task.
+	if l.isBusy || l.workerCount > 0 {
 		l.wakeBy(now.Add(tickInterval))
 	} else {
 		l.wakeBy(l.timers.Deadline())

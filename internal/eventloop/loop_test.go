@@ -76,6 +76,8 @@ func TestBlockedTasksDoNotStopOthers(t *testing.T) {
 	done := make(chan struct{})
 	go func() {
 		started.Wait()
+		// The workers that found nothing to do have stopped by then.
+		time.Sleep(2 * activityWindow)
 		NewTask(func() { close(done) }).Schedule()
 	}()
 	receiveValue(t, done)
