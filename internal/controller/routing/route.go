@@ -101,8 +101,14 @@ func (f *routeFinder) findEntry(key routeKey, hints constraints) *wirev1.RouteEn
 	for i := range paths {
 		entry.Routes[i] = paths[i].newRoute()
 		entry.Routes[i].EgressAddress = f.findDirectAddress(f.graph.nodes[paths[i].egress()])
+		entry.Routes[i].IsDraining = f.crossesDrainingRouter(&paths[i])
 	}
 	return entry
+}
+
+func (f *routeFinder) crossesDrainingRouter(found *path) bool {
+	routers := found.listRouters()
+	return len(routers) > 2 && slices.ContainsFunc(routers[1:len(routers)-1], func(id uint32) bool { return f.graph.nodes[ids.Router(id)].draining })
 }
 
 // findDirectAddress returns the address of egress if it may share a site with the ingress, and otherwise "".

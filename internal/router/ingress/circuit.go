@@ -126,9 +126,17 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	if isRouteTest := channel.IsOpen && channel.Route != protocol.RouteBoth; isRouteTest && entry.routes[preferred].path.Len() > 0 {
 		index = preferred
 	}
+	isFreeOpen := channel.IsOpen && channel.Route == protocol.RouteBoth
+	takesBoth := isFreeOpen && len(segment) <= protocol.MaxDuplicatedOpenSize
+	if isFreeOpen && !channel.IsRepeat {
+		// The circuit stays on the route that answers first.
+		if onlyIndex := entry.findOnlyOpenRoute(now); onlyIndex >= 0 {
+			index = onlyIndex
+			takesBoth = false
+		}
+	}
 	selected, other := &entry.routes[index], &entry.routes[1-index]
 	isSent := t.sendOnRoute(now, source, kind, flags, selected, other, segment)
-	takesBoth := channel.IsOpen && channel.Route == protocol.RouteBoth && len(segment) <= protocol.MaxDuplicatedOpenSize
 	if !isSent {
 		t.sendOnRoute(now, source, kind, flags, other, selected, segment)
 	} else if takesBoth {

@@ -40,11 +40,18 @@ type route struct {
 	probeBinding ids.Binding
 	// downUntil is when the route is used again although nothing has arrived on it.
 	downUntil clock.Instant
+	// avoidedUntil follows a controller's notice about a router of path, and covers the wait for a replacement.
+	avoidedUntil clock.Instant
+	// isDraining is from the last answer that listed path.
+	isDraining bool
 	// displaced is nil unless path is a direct link. It is the controller's route, which returns when that link ends.
 	displaced *route
 }
 
 func (r *route) isUsable(now clock.Instant) bool { return r.path.Len() > 0 && now >= r.downUntil }
+
+// isLastResort reports whether new circuits should take the route only if the other fails.
+func (r *route) isLastResort(now clock.Instant) bool { return r.isDraining || now < r.avoidedUntil }
 
 // routeEntry is shared by all listeners with the same egresses, and so by their circuits.
 type routeEntry struct {
@@ -83,6 +90,16 @@ func (e *routeEntry) selectRoute(now clock.Instant, preferred int) int {
 		return other
 	}
 	return preferred
+}
+
+// findOnlyOpenRoute returns the index of the one route for the first open of a circuit, or -1 if it takes both.
+func (e *routeEntry) findOnlyOpenRoute(now clock.Instant) int {
+	for index := range e.routes {
+		if candidate := &e.routes[index]; candidate.isUsable(now) && !candidate.isLastResort(now) && e.routes[1-index].isLastResort(now) {
+			return index
+		}
+	}
+	return -1
 }
 
 // isComplete reports whether the entry has as many routes and egresses as its key allows.
@@ -154,8 +171,9 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 		}
 		if index := entry.findPath(path); index >= 0 {
 			isKept[index] = true
+			entry.routes[index].isDraining = candidate.IsDraining
 		} else {
-			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond})
+			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, isDraining: candidate.IsDraining})
 		}
 	}
 	if len(added) == 0 {
@@ -222,11 +240,11 @@ func (t *Ingress) failRoute(now clock.Instant, entry *routeEntry, index int) {
 	}
 }
 
-// failRoutesWhere fails every route whose path matches.
-func (t *Ingress) failRoutesWhere(now clock.Instant, isFailed func(protocol.Path) bool) {
+// failRoutesWhere fails every route that matches.
+func (t *Ingress) failRoutesWhere(now clock.Instant, isFailed func(*route) bool) {
 	for _, entry := range t.routeEntries.Values() {
 		for index := range entry.routes {
-			if path := entry.routes[index].path; path.Len() > 1 && isFailed(path) {
+			if candidate := &entry.routes[index]; candidate.path.Len() > 1 && isFailed(candidate) {
 				t.failRoute(now, entry, index)
 			}
 		}
@@ -239,8 +257,8 @@ func (t *Ingress) failHop(now clock.Instant, hop protocol.Hop) {
 		return
 	}
 	addHint(t.Environment, now, &t.avoidedHops, hop, &wirev1.Link{From: uint32(hop.From), To: uint32(hop.To)})
-	t.failRoutesWhere(now, func(path protocol.Path) bool {
-		return path.Contains(hop) || path.Contains(protocol.Hop{From: hop.To, To: hop.From})
+	t.failRoutesWhere(now, func(candidate *route) bool {
+		return candidate.path.Contains(hop) || candidate.path.Contains(protocol.Hop{From: hop.To, To: hop.From})
 	})
 }
 
@@ -276,14 +294,16 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 			isLost[protocol.Hop{From: ids.Router(lost.From), To: ids.Router(lost.To)}] = true
 			isLost[protocol.Hop{From: ids.Router(lost.To), To: ids.Router(lost.From)}] = true
 		}
-		t.failRoutesWhere(now, func(path protocol.Path) bool {
+		t.failRoutesWhere(now, func(candidate *route) bool {
+			path, hasLostLink := candidate.path, false
 			for index := 1; index < path.Len(); index++ {
-				isAvoided := index < path.Len()-1 && slices.Contains(changes.AvoidedRouters, uint32(path.At(index)))
-				if isAvoided || isLost[protocol.Hop{From: path.At(index - 1), To: path.At(index)}] {
+				if index < path.Len()-1 && slices.Contains(changes.AvoidedRouters, uint32(path.At(index))) {
+					candidate.avoidedUntil = now.Add(downTime)
 					return true
 				}
+				hasLostLink = hasLostLink || isLost[protocol.Hop{From: path.At(index - 1), To: path.At(index)}]
 			}
-			return false
+			return hasLostLink
 		})
 	}
 	if changes.HasNewLinks {
@@ -295,7 +315,8 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 			}
 		}
 		for _, entry := range t.routeEntries.Values() {
-			if !entry.isComplete() || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {
+			isDraining := entry.routes[0].isDraining || entry.routes[1].isDraining
+			if !entry.isComplete() || isDraining || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {
 				t.routeRefreshes.Add(entry, now)
 			}
 		}

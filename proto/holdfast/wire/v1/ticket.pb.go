@@ -891,6 +891,8 @@ type Route struct {
 	RoundTripUs uint32                 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// From a controller, if both ends are edge routers of one region: where the ingress may open a direct link.
 	EgressAddress string `protobuf:"bytes,3,opt,name=egress_address,json=egressAddress,proto3" json:"egress_address,omitempty"`
+	// From a controller: a transit router of the route is draining.
+	IsDraining    bool `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,13 @@ func (x *Route) GetEgressAddress() string {
 		return x.EgressAddress
 	}
 	return ""
+}
+
+func (x *Route) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
 }
 
 var File_holdfast_wire_v1_ticket_proto protoreflect.FileDescriptor
@@ -1022,11 +1031,13 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\n" +
 	"RouteEntry\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.RouteKeyR\x03key\x12/\n" +
-	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\"l\n" +
+	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\"\x8d\x01\n" +
 	"\x05Route\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\rR\arouters\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12%\n" +
-	"\x0eegress_address\x18\x03 \x01(\tR\regressAddressBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x0eegress_address\x18\x03 \x01(\tR\regressAddress\x12\x1f\n" +
+	"\vis_draining\x18\x04 \x01(\bR\n" +
+	"isDrainingBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_ticket_proto_rawDescOnce sync.Once

@@ -349,6 +349,7 @@ func (m *Route) CloneVT() *Route {
 	r := new(Route)
 	r.RoundTripUs = m.RoundTripUs
 	r.EgressAddress = m.EgressAddress
+	r.IsDraining = m.IsDraining
 	if rhs := m.Routers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -788,6 +789,9 @@ func (this *Route) EqualVT(that *Route) bool {
 		return false
 	}
 	if this.EgressAddress != that.EgressAddress {
+		return false
+	}
+	if this.IsDraining != that.IsDraining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1562,6 +1566,16 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.EgressAddress) > 0 {
 		i -= len(m.EgressAddress)
 		copy(dAtA[i:], m.EgressAddress)
@@ -1916,6 +1930,9 @@ func (m *Route) SizeVT() (n int) {
 	l = len(m.EgressAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDraining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4006,6 +4023,26 @@ func (m *Route) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.EgressAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
