@@ -64,20 +64,25 @@ func fillMessage(random *rand.Rand, message protoreflect.Message) {
 func sendRandomMessages[Request interface {
 	transport.Message
 	ProtoReflect() protoreflect.Message
-}](t *testing.T, conn *transport.Conn, last Request, isLastReply func(payload []byte) bool) {
+}](t *testing.T, connect func() *transport.Conn, last Request, isLastReply func(payload []byte) bool) {
 	const messageCount = 10_000
-	go func() {
-		random := rand.New(rand.NewPCG(1, 2))
-		for range messageCount {
-			message := last.ProtoReflect().New()
-			fillMessage(random, message)
-			// The protocol has a router disconnect a device that misses a keepalive of a few milliseconds.
-			if device, ok := message.Interface().(*wirev1.DeviceMessage); ok && device.GetPing() != nil && device.GetPing().KeepaliveMs < 1000 {
-				device.GetPing().KeepaliveMs *= 10_000
-			}
-			_ = conn.SendMessage(nil, protocol.Flow{}, 0, message.Interface().(Request))
+	random := rand.New(rand.NewPCG(1, 2))
+	// Drawing takes several times as long as serving, so it precedes the timeout.
+	messages := make([]Request, messageCount)
+	for index := range messages {
+		message := last.ProtoReflect().New()
+		fillMessage(random, message)
+		// The protocol has a router disconnect a device that misses a keepalive of a few milliseconds.
+		if device, ok := message.Interface().(*wirev1.DeviceMessage); ok && device.GetPing() != nil && device.GetPing().KeepaliveMs < 1000 {
+			device.GetPing().KeepaliveMs *= 10_000
 		}
-		_ = conn.SendMessage(nil, protocol.Flow{}, 0, last)
+		messages[index] = message.Interface().(Request)
+	}
+	conn := connect()
+	go func() {
+		for _, message := range append(messages, last) {
+			_ = conn.SendMessage(nil, protocol.Flow{}, 0, message)
+		}
 	}()
 	defer time.AfterFunc(testcluster.WaitTimeout, conn.Close).Stop()
 	for {
@@ -104,17 +109,24 @@ func TestRandomMessagesStopNoNode(t *testing.T) {
 		return conn
 	}
 	identity := c.enroll(&apiv1.Identity{Name: "scanner"})
-	edge := connect(identity, identity.Routers[0].Address, protocol.Edge, pki.RoleRouter)
-	sendRandomMessages(t, edge, &wirev1.DeviceMessage{RequestId: lastRequestID}, func(payload []byte) bool {
+	var edge *transport.Conn
+	connectEdge := func() *transport.Conn {
+		edge = connect(identity, identity.Routers[0].Address, protocol.Edge, pki.RoleRouter)
+		return edge
+	}
+	sendRandomMessages(t, connectEdge, &wirev1.DeviceMessage{RequestId: lastRequestID}, func(payload []byte) bool {
 		reply := new(wirev1.EdgeMessage)
 		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID
 	})
 	edge.Close()
 
-	control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.Controllers[0].Address(), protocol.Control, pki.RoleController)
-	_ = control.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
+	connectControl := func() *transport.Conn {
+		control := connect(c.enroll(&apiv1.Router{Name: "faulty", Region: "east", Transit: true}), c.Controllers[0].Address(), protocol.Control, pki.RoleController)
+		_ = control.SendMessage(nil, protocol.Flow{}, 0, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: 1}}})
+		return control
+	}
 	last := &wirev1.RouterMessage{RequestId: lastRequestID, Body: &wirev1.RouterMessage_Circuits{Circuits: &wirev1.CircuitReport{}}}
-	sendRandomMessages(t, control, last, func(payload []byte) bool {
+	sendRandomMessages(t, connectControl, last, func(payload []byte) bool {
 		reply := new(wirev1.ControllerMessage)
 		return reply.UnmarshalVT(payload) == nil && reply.RequestId == lastRequestID
 	})
