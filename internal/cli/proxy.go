@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/descriptors"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -46,6 +47,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("service", "socks5")
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
+		descriptors.ReserveTable()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
 	})
 	prependCheck(command, func() (err error) {

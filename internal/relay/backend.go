@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/descriptors"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
 )
 
@@ -72,9 +73,10 @@ type Backend struct {
 
 // NewBackend returns an error if options.Target is invalid.
 func NewBackend(options Options) (*Backend, error) {
+	descriptors.ReserveTable()
 	backend := &Backend{
 		options: options, connectFailures: make(chan struct{}, 1),
-		admission: admission{maxOpen: getDescriptorLimit(maxPorts), maxClosed: maxPorts},
+		admission: admission{maxOpen: descriptors.GetLimit(maxPorts), maxClosed: maxPorts},
 	}
 	if options.Forward {
 		if options.Target != "" || options.GetRanges == nil {
@@ -176,7 +178,7 @@ func (b *Backend) connect(ctx context.Context, client Conn, target address.Targe
 func (b *Backend) dial(ctx context.Context, target address.Target, timeout time.Duration) (net.Conn, error) {
 	dial := b.options.Dial
 	if dial == nil {
-		dial = (&net.Dialer{KeepAliveConfig: KeepAlive, Control: LimitSegmentSize}).DialContext
+		dial = (&net.Dialer{KeepAliveConfig: KeepAlive, Control: prepareOutgoingSocket}).DialContext
 	}
 	return dialTimed(ctx, dial, target, timeout)
 }

@@ -62,12 +62,3 @@ func isICMPError(err error) bool {
 	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) ||
 		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
 }
-
-// getDescriptorLimit returns the number of files that the process may open, at most limit.
-func getDescriptorLimit(limit int) int {
-	var resource syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &resource) != nil {
-		return limit
-	}
-	return int(min(resource.Cur, uint64(limit)))
-}

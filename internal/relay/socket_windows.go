@@ -16,6 +16,3 @@ func isDisconnectedSocket(net.Conn) bool { return false }
 
 // isICMPError reports whether a UDP socket's error describes one earlier datagram.
 func isICMPError(err error) bool { return errors.Is(err, syscall.WSAECONNRESET) }
-
-// getDescriptorLimit returns limit, because Windows has no limit of its own.
-func getDescriptorLimit(limit int) int { return limit }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/descriptors"
 )
 
 const (
@@ -169,6 +170,7 @@ func LogVersionMismatches(config *tls.Config, logger *slog.Logger) *tls.Config {
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	descriptors.ReserveTable()
 	var pending handshakeLimiter
 	for {
 		conn, err := listener.Accept()

@@ -13,6 +13,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/wirrin-logistics/holdfast/internal/descriptors"
 )
 
 // Mode is the first byte that a client sends, and selects the server's behavior.
@@ -60,6 +62,7 @@ type Server struct {
 
 // Serve accepts connections until ctx ends, and then closes them and listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	descriptors.ReserveTable()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for {
 		conn, err := listener.Accept()

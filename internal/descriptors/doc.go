@@ -1,0 +1,2 @@
+// Package descriptors is the process's table of file descriptors.
+package descriptors
