@@ -158,9 +158,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	route := owner.learnRoutes(now, header, true)
 	host.attach(now, owner, route, header, incoming)
 	host.receive(now, route, flags, incoming)
-	if !host.HasEnded() {
-		l.config.Accept(now, &host.Stream)
-	}
+	l.offerStream(now, host)
 	host.update(now)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
+	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
@@ -67,6 +68,9 @@ type Endpoint struct {
 	accounts map[ids.Identity]*account
 	// usage is the sum over accounts.
 	usage usage
+	// accepts paces each identity's new streams, while sharing says that the listeners have several callers.
+	accepts *fairness.Pacer
+	sharing fairness.Sharing
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
 }

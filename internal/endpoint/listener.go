@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
@@ -20,6 +21,8 @@ import (
 const (
 	// endedRetention is the least time for which an ended stream can repeat its last acknowledgment or its reset.
 	endedRetention = 5 * time.Second
+	// maxUnofferedCount bounds one identity's streams that wait to be offered. They take 8 s, and a dial's default timeout is 10 s.
+	maxUnofferedCount = 16 << 10
 	// maxEndedCount bounds a listener's ended streams.
 	maxEndedCount = 64 << 10
 )
@@ -107,6 +110,7 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 	if e.listeners == nil {
 		e.listeners = map[ids.Binding]*Listener{}
 		e.accounts = map[ids.Identity]*account{}
+		e.accepts = fairness.NewPacer(e.config.Timers)
 	}
 	e.listeners[listener.binding] = listener
 	return listener, nil
@@ -184,7 +188,28 @@ func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
 		return apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
 			caller.Name(), payer.streamCount, e.config.StreamLimit)
 	}
+	if e.accepts.CountWaiting(caller.Identity) >= maxUnofferedCount {
+		return apierror.New(apierror.Overloaded, "identity=%q has too many new streams waiting at this host: limit=%d", caller.Name(), maxUnofferedCount)
+	}
 	return nil
+}
+
+// offerStream passes a new stream to Accept, at its caller's pace. What the application does for it is most of its cost.
+func (l *Listener) offerStream(now clock.Instant, host *hostEnd) {
+	offer := func(now clock.Instant) (hasStarted bool) {
+		if host.HasEnded() {
+			return false
+		}
+		l.config.Accept(now, &host.Stream)
+		host.update(now)
+		return true
+	}
+	e := l.endpoint
+	if e.sharing.RecordUse(now, host.caller.Identity); e.sharing.IsShared(now) {
+		e.accepts.Start(now, host.caller.Identity, offer)
+	} else {
+		offer(now)
+	}
 }
 
 // retireStream keeps an accepted stream that has ended for endedRetention. Its session answers for any other.

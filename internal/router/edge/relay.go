@@ -48,9 +48,14 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 	}
 	if refusal := d.spendRequest(now); refusal != nil {
 		call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
-	} else {
-		d.server.pool.Call(now, call)
+		return
 	}
+	d.server.calls.Start(now, ids.Identity(d.identity.IdentityId), func(now clock.Instant) (hasStarted bool) {
+		if !d.isRemoved {
+			d.server.pool.Call(now, call)
+		}
+		return !d.isRemoved
+	})
 }
 
 func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1.LoginRequest) {

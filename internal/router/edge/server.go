@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
@@ -68,6 +69,8 @@ type Server struct {
 	announced *wirev1.Welcome
 	// hadController is whether a controller was available at the last check for an announcement.
 	hadController bool
+	// calls paces each identity's requests to controllers.
+	calls *fairness.Pacer
 	// sweptAt is when silent connections were last looked for.
 	sweptAt clock.Instant
 }
@@ -76,7 +79,7 @@ type Server struct {
 func NewServer(now clock.Instant, environment *machine.Environment, options Options) *Server {
 	s := &Server{
 		Environment: environment, pool: options.Pool, links: options.Links, ingress: options.Ingress, egress: options.Egress,
-		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}, sweptAt: now,
+		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}, sweptAt: now, calls: fairness.NewPacer(&environment.Timers),
 	}
 	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
