@@ -149,6 +149,7 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	if c.state != stateOpen {
 		return net.ErrClosed
 	}
+	c.window.limit.sharing.RecordUse(now, flow.Identity)
 	var err error
 	canDelay := false
 	isBulk := circuit.class == classData && size > maxSparseSize

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/fairness"
 )
 
 const (
@@ -12,6 +13,10 @@ const (
 	initialBulkLimit = 5 * minProbeInterval
 	minLimit         = minProbeInterval
 	maxLimit         = 32 << 20
+
+	// A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus sharedQueueSize.
+	sharedBytesPerMicrosecond = 625
+	sharedQueueSize           = 32 << 10
 
 	// minTargetDelay is the least standing queue that a saturated hop keeps beneath the scheduler.
 	minTargetDelay = 9 * time.Millisecond
@@ -43,6 +48,9 @@ type inFlightLimit struct {
 	// foreign is the queue that the last drains did not remove. Other traffic
 	// causes it, so a lower limit would only cede the line to that traffic.
 	foreign queueDelays
+
+	// sharing says whether the hop carries the frames of several identities.
+	sharing fairness.Sharing
 
 	reduction limitReduction
 	round     limitRound
@@ -100,6 +108,15 @@ func (l *inFlightLimit) computeAllowedRoundTrip() time.Duration {
 	return l.baseRoundTrip + 2*(l.computeTargetDelay()+l.foreign.forward+l.foreign.reverse)
 }
 
+// computeCeiling bounds the limit. On a fast hop the queue is the peer's backlog of work, and the target
+// delay is many round trips. Other identities would wait behind it at every hop, so a shared hop keeps next to none.
+func (l *inFlightLimit) computeCeiling(now clock.Instant) int {
+	if !l.sharing.IsShared(now) {
+		return maxLimit
+	}
+	return int(min(sharedQueueSize+l.baseRoundTrip.Microseconds()*sharedBytesPerMicrosecond, maxLimit))
+}
+
 // observe adjusts the limit. readKernel returns false where the kernel's state is not available.
 func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelState, bool)) {
 	delays := l.measure(sample)
@@ -124,7 +141,7 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	if isClear {
 		size = max(size, sample.inFlight+sample.inFlight>>(doublingRounds-l.clearRounds))
 	}
-	l.size = min(max(l.size, size), maxLimit)
+	l.size = min(max(l.size, size), l.computeCeiling(sample.answeredAt))
 
 	if l.advanceDrain(sample, delays) {
 		l.round = limitRound{startedAt: sample.answeredAt}

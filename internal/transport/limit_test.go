@@ -130,6 +130,19 @@ func (l *lineLoad) check(warmUp, duration time.Duration, minGoodput float64, max
 	}
 }
 
+func TestFastHopKeepsAShortQueueForAnotherIdentity(t *testing.T) {
+	const bitsPerSecond = 400e6
+	runVirtual(t, func(t *testing.T) {
+		load := newLineLoad(t, newLine(bitsPerSecond, 40*time.Microsecond))
+		conn, _ := load.addHop()
+		load.saturate(conn, 64)
+		load.repeat(echoInterval, func() {
+			_ = conn.Send(nil, protocol.Flow{Identity: 2}, protocol.FrameRouted, 0, binary.BigEndian.AppendUint64(nil, uint64(clock.ReadProcessClock())))
+		})
+		load.check(300*time.Millisecond, time.Second, 0.9*bitsPerSecond, 2*time.Millisecond)
+	})
+}
+
 func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 	for _, testCase := range []struct {
 		bitsPerSecond       float64

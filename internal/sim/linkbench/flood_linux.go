@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,15 @@ var floods = []flood{
 		return err
 	}},
 	{"send", 256, newUploadOperation(workload.ModeDiscard)},
+	{"receive", 256, func(ctx context.Context, client *sdk.Client, _ int64) error {
+		conn, err := openStream(ctx, client, workload.ModeDownload)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		_, err = io.Copy(countingWriter{io.Discard}, conn)
+		return err
+	}},
 	{"unread-upload", 1000, newUploadOperation(workload.ModeStall)},
 	{"unread-download", 1000, func(ctx context.Context, client *sdk.Client, _ int64) error {
 		if _, err := openStream(ctx, client, workload.ModeDownload); err != nil {
@@ -75,15 +85,28 @@ func newUploadOperation(mode workload.Mode) func(context.Context, *sdk.Client, i
 			return err
 		}
 		defer conn.Close()
-		return workload.SendPattern(conn)
+		return workload.SendPattern(countingWriter{conn})
 	}
+}
+
+// transferredBytes counts what the flooding process has written or read.
+var transferredBytes atomic.Int64
+
+// countingWriter adds to transferredBytes.
+type countingWriter struct{ io.Writer }
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	size, err := w.Writer.Write(data)
+	transferredBytes.Add(int64(size))
+	return size, err
 }
 
 // floodProgress is the line that the flooding process prints every floodReportPeriod.
 type floodProgress struct {
-	StartedCount int64  `json:"started"`
-	RefusedCount int64  `json:"refused"`
-	LastRefusal  string `json:"last_refusal,omitempty"`
+	StartedCount   int64  `json:"started"`
+	RefusedCount   int64  `json:"refused"`
+	TransferredMiB int64  `json:"transferred_mib"`
+	LastRefusal    string `json:"last_refusal,omitempty"`
 }
 
 // newFloodCommand returns the process that "bench isolation" starts in its namespace.
@@ -135,6 +158,7 @@ func (f flood) run(ctx context.Context, identityFile string, progress *json.Enco
 		time.Sleep(floodReportPeriod)
 		mutex.Lock()
 		current.StartedCount = startedCount.Load()
+		current.TransferredMiB = transferredBytes.Load() >> 20
 		err = errors.Join(ctx.Err(), progress.Encode(current))
 		mutex.Unlock()
 	}

@@ -276,7 +276,7 @@ func listIsolationMisses(before, during neighborResult) []string {
 }
 
 func writeIsolationTable(text *output.Text, results []isolationResult) {
-	text.WriteHeader("FLOOD STARTED REFUSED OTHERS_FAILED ECHO_P99 CONNECT_P99 COLD_P99 BIND_P99 HOST_MIB ROUTER_MIB CONTROLLER_MIB MISSED")
+	text.WriteHeader("FLOOD STARTED REFUSED MIB OTHERS_FAILED ECHO_P99 CONNECT_P99 COLD_P99 BIND_P99 HOST_MIB ROUTER_MIB CONTROLLER_MIB MISSED")
 	for _, result := range results {
 		var failedCount, attemptedCount int
 		var percentiles []string
@@ -286,7 +286,7 @@ func writeIsolationTable(text *output.Text, results []isolationResult) {
 			percentiles = append(percentiles, fmt.Sprintf("%s>%s", result.Before.listLatencies()[index].P99, loaded.P99))
 		}
 		peakMiB := result.During.PeakRSSMiB
-		text.WriteRow(result.Flood, result.Progress.StartedCount, result.Progress.RefusedCount, fmt.Sprintf("%d/%d", failedCount, attemptedCount),
+		text.WriteRow(result.Flood, result.Progress.StartedCount, result.Progress.RefusedCount, result.Progress.TransferredMiB, fmt.Sprintf("%d/%d", failedCount, attemptedCount),
 			percentiles[0], percentiles[1], percentiles[2], percentiles[3],
 			peakMiB["host"], max(peakMiB[accessRouter], peakMiB[transitRouter], peakMiB[hostingRouter]), peakMiB["controller"], formatMisses(result.Misses))
 	}
