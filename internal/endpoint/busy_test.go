@@ -15,6 +15,8 @@ import (
 	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,6 +38,7 @@ import (
 var (
 	busyStreamCount  = flag.Int("busy.streams", 320_000, "idle streams of BenchmarkBusyHost, each from another identity")
 	busyProfile      = flag.String("busy.profile", "", "file for a CPU profile of BenchmarkBusyHost, without its set-up")
+	busyRates        = flag.String("busy.rates", "2400 6000 10000 20000", "connects a second in each phase of BenchmarkBusyHost")
 	busyIngressCount = flag.Int("busy.ingresses", 3700, "ingresses of BenchmarkBusyHost")
 )
 
@@ -93,7 +96,10 @@ type busyHost struct {
 // BenchmarkBusyHost fills one host with idle streams, and then offers it connects that each need a handshake, in an
 // open loop. Run it with -benchtime 1x -v. The callers' public-key work is done beforehand, and there are no sockets.
 func BenchmarkBusyHost(b *testing.B) {
-	rates := []int{2400, 6000, 10_000, 20_000}
+	var rates []int
+	for rate := range strings.FieldsSeq(*busyRates) {
+		rates = append(rates, must(strconv.Atoi(rate)))
+	}
 	callerCount := *busyStreamCount
 	for _, rate := range rates {
 		callerCount += rate * int(busyPhaseLength/time.Second)
@@ -108,9 +114,7 @@ func BenchmarkBusyHost(b *testing.B) {
 	}
 	time.Sleep(time.Second)
 	size := measureLiveHeap() - emptySize
-	startedAt, startedCPU := time.Now(), measureCPU()
-	runtime.GC()
-	fmt.Printf("idle: live_heap=%dMB per_stream=%dB gc=%s gc_cpu=%s\n", size/1e6, size/uint64(*busyStreamCount), time.Since(startedAt), measureCPU()-startedCPU)
+	fmt.Printf("idle: live_heap=%dMB per_stream=%dB %s\n", size/1e6, size/uint64(*busyStreamCount), measureCollection())
 	if *busyProfile != "" {
 		_ = pprof.StartCPUProfile(must(os.Create(*busyProfile)))
 		defer pprof.StopCPUProfile()
@@ -119,6 +123,7 @@ func BenchmarkBusyHost(b *testing.B) {
 	for _, rate := range rates {
 		next = h.runPhase(next, rate, runtime.GC)
 	}
+	fmt.Println("after the load:", measureCollection())
 	h.runPhase(next, 0, func() {
 		h.runLocked(func(now clock.Instant) { h.listener.SetRouters(now, []ids.Router{20}) })
 		h.runLocked(func(now clock.Instant) {
@@ -132,6 +137,13 @@ func measureLiveHeap() uint64 {
 	runtime.GC()
 	runtime.GC()
 	return readMetric("/gc/heap/live:bytes")
+}
+
+func measureCollection() string {
+	runtime.GC()
+	startedAt, startedCPU := time.Now(), measureCPU()
+	runtime.GC()
+	return fmt.Sprintf("gc=%s gc_cpu=%s", time.Since(startedAt).Round(time.Millisecond), (measureCPU() - startedCPU).Round(time.Millisecond))
 }
 
 func readMetric(name string) uint64 {

@@ -103,14 +103,14 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	if envelope.Parse(segment) != nil || !envelope.IsOpen() || len(segment) > protocol.MaxOpenSize || l.service == 0 {
 		return
 	}
-	if host := l.streams[envelope.Stream]; host != nil {
+	if host := l.streams.get(envelope.Stream); host != nil {
 		// The second copy of the first open brings nothing new, so it is not decrypted.
 		if isSecondCopy := envelope.Counter == 1 && host.getStatus().IsNewest(2); !isSecondCopy {
 			l.deliverSegment(now, flags, header, host, &envelope)
 		}
 		return
 	}
-	found := l.sessions[envelope.Stream.Session]
+	found := l.sessions.get(envelope.Stream.Session)
 	switch {
 	case found == nil && envelope.Form == secure.FormHello:
 		l.holdOpen(now, flags, header, envelope.Stream.Session, segment)
@@ -145,13 +145,11 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 		l.answerOpen(header, source.sealRefusal(number, err))
 		return
 	}
-	l.endpoint.lastSerial++
 	host := &hostEnd{listener: l, caller: source.caller, account: source.account, session: source}
 	host.initialize(host, true, incoming.Has(stream.FlagPacketFlow), incoming.Destination)
-	host.serial = uint32(l.endpoint.lastSerial)
 	host.id = envelope.Stream
 	host.key = open.key
-	l.streams[host.id] = host
+	l.streams.add(host.id, host)
 	l.openCount++
 	l.endpoint.charge(source.account, usage{streamCount: 1})
 	owner := l.findAssociation(now, header)

@@ -62,10 +62,10 @@ type Endpoint struct {
 	targets map[ids.Binding]*target
 
 	listeners map[ids.Binding]*Listener
-	// lastSerial counts the listeners and their streams.
+	// lastSerial counts the listeners.
 	lastSerial uint64
 	// accounts holds each identity that has a stream or a handshake at a listener.
-	accounts map[ids.Identity]*account
+	accounts table[ids.Identity, account]
 	// usage is the sum over accounts.
 	usage usage
 	// accepts paces each identity's new streams, while sharing says that the listeners have several callers.
@@ -122,10 +122,10 @@ type account struct {
 
 // findAccount returns the account of identity, and creates it if necessary. The caller must call charge.
 func (e *Endpoint) findAccount(identity ids.Identity) *account {
-	found := e.accounts[identity]
+	found := e.accounts.get(identity)
 	if found == nil {
 		found = &account{Account: stream.Account{Budget: &e.budget}, identity: identity}
-		e.accounts[identity] = found
+		e.accounts.add(identity, found)
 	}
 	return found
 }
@@ -138,7 +138,7 @@ func (e *Endpoint) charge(payer *account, change usage) {
 		total.heldSize += change.heldSize
 	}
 	if payer.usage == (usage{}) {
-		delete(e.accounts, payer.identity)
+		e.accounts.remove(payer.identity)
 	}
 }
 

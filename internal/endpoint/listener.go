@@ -1,8 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -60,14 +58,14 @@ type Listener struct {
 	routers []ids.Router
 
 	handshakes map[secure.SessionID]*handshake
-	sessions   map[secure.SessionID]*session
+	sessions   table[secure.SessionID, session]
 	// sessionQueue holds sessions, oldest first.
 	sessionQueue fifo.Queue[*session]
 	// forgottenBeforeMs is the latest token expiry of a session that was removed.
 	forgottenBeforeMs int64
 
 	// streams holds the open streams, which number openCount, and those in endedQueue.
-	streams    map[secure.StreamID]*hostEnd
+	streams    table[secure.StreamID, hostEnd]
 	openCount  int
 	endedQueue fifo.Queue[endedStream]
 	// lingeringCount counts the streams for which IsLingering is true.
@@ -101,15 +99,12 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 		key:               key,
 		binding:           protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
 		handshakes:        map[secure.SessionID]*handshake{},
-		sessions:          map[secure.SessionID]*session{},
-		streams:           map[secure.StreamID]*hostEnd{},
 	}
 	e.lastSerial++
 	listener.serial = e.lastSerial
 	listener.sweepTimer.Fire = listener.sweep
 	if e.listeners == nil {
 		e.listeners = map[ids.Binding]*Listener{}
-		e.accounts = map[ids.Identity]*account{}
 		e.accepts = fairness.NewPacer(e.config.Timers)
 	}
 	e.listeners[listener.binding] = listener
@@ -162,7 +157,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	}
 	l.isClosed = true
 	l.isDraining = true
-	for _, host := range slices.SortedFunc(maps.Values(l.streams), func(a, b *hostEnd) int { return cmp.Compare(a.serial, b.serial) }) {
+	for _, host := range l.streams.listValues() {
 		host.Fail(now, cause)
 		l.removeStream(host)
 	}
@@ -237,7 +232,7 @@ func (l *Listener) removeStream(host *hostEnd) {
 	host.key.Evict(host.activate().MaxCounter())
 	host.key = secure.StreamKey{}
 	host.session = nil
-	delete(l.streams, host.id)
+	l.streams.remove(host.id)
 }
 
 // sweep removes up to stepSize ended streams and expired sessions.

@@ -90,8 +90,6 @@ type Stream struct {
 	options *streamOptions
 	id      secure.StreamID
 	key     secure.StreamKey
-	// serial orders the streams of a listener.
-	serial uint32
 }
 
 type streamOptions struct {
