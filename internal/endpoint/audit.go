@@ -49,8 +49,8 @@ func (a *association) handleTimer(now clock.Instant) {
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
 		// The timer is due again until no stream is left.
 		for range min(a.streams.Len(), stepSize) {
-			if hosts := a.streams.Values(); len(hosts) > 0 {
-				host := hosts[len(hosts)-1]
+			if slots := a.streams.Values(); len(slots) > 0 {
+				host := l.streams.getSlot(slots[len(slots)-1])
 				host.leaveCircuit()
 				host.Fail(now, cause)
 			}
@@ -69,7 +69,7 @@ func (a *association) handleTimer(now clock.Instant) {
 // sendAudit lists the open streams' circuits, on another route than the last time.
 func (a *association) sendAudit(now clock.Instant) {
 	a.audit.unanswered = a.audit.unanswered[:0]
-	if !slices.ContainsFunc(a.streams.Values(), func(host *hostEnd) bool { return !host.HasEnded() }) {
+	if !slices.ContainsFunc(a.streams.Values(), func(slot uint32) bool { return !a.listener.streams.getSlot(slot).HasEnded() }) {
 		a.scheduleAudit(now)
 		return
 	}
@@ -81,8 +81,8 @@ func (a *association) sendAudit(now clock.Instant) {
 	}
 	a.audit.dueAt = now.Add(auditRetryInterval)
 	a.audit.retryCount++
-	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, batch []*hostEnd) {
-		a.sendAuditMessage(now, flags, batch)
+	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, slots []uint32) {
+		a.sendAuditMessage(now, flags, slots)
 	})
 }
 
@@ -94,12 +94,12 @@ type auditBuffer struct {
 
 var auditBufferPool = sync.Pool{New: func() any { return &auditBuffer{} }}
 
-func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, hosts []*hostEnd) {
+func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, slots []uint32) {
 	buffer := auditBufferPool.Get().(*auditBuffer)
 	defer auditBufferPool.Put(buffer)
 	audit := &wirev1.Audit{Circuits: buffer.listed[:0]}
-	for index, host := range hosts {
-		if !host.HasEnded() {
+	for index, slot := range slots {
+		if host := a.listener.streams.getSlot(slot); !host.HasEnded() {
 			buffer.circuits[index] = wirev1.AuditedCircuit{
 				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
 			}
@@ -153,7 +153,7 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 
 func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
 	for _, sequence := range sequences {
-		if host := a.streams.Get(sequence); host != nil {
+		if host := a.findStream(sequence); host != nil {
 			host.closeCircuit(now, cause, resumeWithin)
 		}
 	}

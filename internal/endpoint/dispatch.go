@@ -56,7 +56,7 @@ func (l *Listener) handleSegment(now clock.Instant, flags protocol.Flags, header
 // findStream returns the stream on the circuit of header, or nil.
 func (l *Listener) findStream(header *protocol.Header) *hostEnd {
 	if found := l.associations.Get(getAssociationKey(header)); found != nil {
-		return found.streams.Get(header.Sequence)
+		return found.findStream(header.Sequence)
 	}
 	return nil
 }
@@ -149,7 +149,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	host.initialize(host, true, incoming.Has(stream.FlagPacketFlow), incoming.Destination)
 	host.id = envelope.Stream
 	host.key = open.key
-	l.streams.add(host.id, host)
+	host.slot = l.streams.add(host.id, host)
 	l.openCount++
 	l.endpoint.charge(source.account, usage{streamCount: 1})
 	owner := l.findAssociation(now, header)

@@ -27,8 +27,16 @@ func (t *table[Key, Value]) get(key Key) *Value {
 	return nil
 }
 
-// add adds the entry of a key that has none.
-func (t *table[Key, Value]) add(key Key, value *Value) {
+// getSlot returns the value in a slot that add has returned. After its removal that is nil or another value.
+func (t *table[Key, Value]) getSlot(slot uint32) *Value {
+	if int(slot/tableBlockSize) >= len(t.blocks) {
+		return nil
+	}
+	return *t.locate(slot)
+}
+
+// add adds the entry of a key that has none, and returns its slot.
+func (t *table[Key, Value]) add(key Key, value *Value) uint32 {
 	if t.slots == nil {
 		t.slots = map[Key]uint32{}
 	}
@@ -40,6 +48,7 @@ func (t *table[Key, Value]) add(key Key, value *Value) {
 	}
 	t.slots[key] = slot
 	*t.locate(slot) = value
+	return slot
 }
 
 // remove removes the entry of key, if there is one.
