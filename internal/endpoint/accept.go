@@ -6,44 +6,79 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
-// maxAcceptBacklog bounds an AcceptQueue. It exceeds DefaultStreamLimit, so one identity cannot fill it with open streams.
+// maxAcceptBacklog bounds an AcceptQueue. One identity gets at most half, which includes the streams that it has closed.
 const maxAcceptBacklog = 2 * DefaultStreamLimit
 
-// AcceptQueue hands a Listener's streams to blocking callers.
+// AcceptQueue hands a Listener's streams to blocking callers. Identities take turns, so one's backlog delays no other.
 type AcceptQueue struct {
 	driver *Driver
 	// isManual leaves Confirm or Reject to the caller of Accept.
 	isManual bool
 	changed  *sync.Cond
-	conns    []*Conn
+	// backlogs holds each identity that has a queued stream, and turns holds them in the order of their next Accept.
+	backlogs map[ids.Identity]*backlog
+	turns    fifo.Queue[*backlog]
+	// connCount is the sum over backlogs.
+	connCount int
 	// closeCause is nil until Close.
 	closeCause error
 }
 
+type backlog struct {
+	identity ids.Identity
+	conns    fifo.Queue[*Conn]
+}
+
 // NewAcceptQueue returns an empty queue. Unless isManual is set, it confirms each stream as it arrives.
 func NewAcceptQueue(driver *Driver, isManual bool) *AcceptQueue {
-	return &AcceptQueue{driver: driver, isManual: isManual, changed: sync.NewCond(driver)}
+	return &AcceptQueue{driver: driver, isManual: isManual, changed: sync.NewCond(driver), backlogs: map[ids.Identity]*backlog{}}
 }
 
 // Offer implements ListenerConfig.Accept.
 func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
+	caller := incoming.Caller()
+	own := q.backlogs[caller.Identity]
+	if own == nil {
+		own = &backlog{identity: caller.Identity}
+	}
 	switch {
 	case q.closeCause != nil:
 		incoming.Fail(now, apierror.New(apierror.Rejected, "the listener is closed"))
-	case len(q.conns) >= maxAcceptBacklog:
-		incoming.Fail(now, apierror.New(apierror.Overloaded, "the listener's backlog is full: limit=%d", maxAcceptBacklog))
+	case !isWithinShare(own.conns.Len(), maxAcceptBacklog, q.connCount, maxAcceptBacklog):
+		incoming.Fail(now, apierror.New(apierror.Overloaded, "the listener's backlog is full for identity=%q: count=%d total_count=%d limit=%d",
+			caller.Name(), own.conns.Len(), q.connCount, maxAcceptBacklog))
 	default:
 		if !q.isManual {
 			incoming.confirm(now)
 		}
-		q.conns = append(q.conns, NewConn(q.driver, incoming))
+		if own.conns.IsEmpty() {
+			q.backlogs[own.identity] = own
+			q.turns.Push(own)
+		}
+		own.conns.Push(NewConn(q.driver, incoming))
+		q.connCount++
 		q.changed.Signal()
 	}
 }
 
-// Accept returns the oldest stream, or the cause of Close or of the end of ctx. The caller must not hold the lock.
+// takeConn removes the oldest stream of the identity whose turn it is. connCount must be positive.
+func (q *AcceptQueue) takeConn() *Conn {
+	next := q.turns.Pop()
+	conn := next.conns.Pop()
+	q.connCount--
+	if next.conns.IsEmpty() {
+		delete(q.backlogs, next.identity)
+	} else {
+		q.turns.Push(next)
+	}
+	return conn
+}
+
+// Accept returns the next stream, or the cause of Close or of the end of ctx. The caller must not hold the lock.
 func (q *AcceptQueue) Accept(ctx context.Context) (*Conn, error) {
 	if ctx.Done() != nil {
 		defer context.AfterFunc(ctx, func() {
@@ -55,16 +90,14 @@ func (q *AcceptQueue) Accept(ctx context.Context) (*Conn, error) {
 	q.driver.Lock()
 	defer q.driver.Unlock()
 	for q.closeCause == nil {
-		if len(q.conns) == 0 {
+		if q.connCount == 0 {
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
 			}
 			q.changed.Wait()
 			continue
 		}
-		conn := q.conns[0]
-		q.conns[0] = nil
-		q.conns = q.conns[1:]
+		conn := q.takeConn()
 		if isAbandoned := conn.stream.HasEnded() && !conn.stream.IsAccepted(); !isAbandoned {
 			return conn, nil
 		}
@@ -85,9 +118,8 @@ func (q *AcceptQueue) CloseLocked(cause error) {
 		return
 	}
 	q.closeCause = cause
-	for _, conn := range q.conns {
-		conn.stream.Abort(q.driver.now)
+	for q.connCount > 0 {
+		q.takeConn().stream.Abort(q.driver.now)
 	}
-	q.conns = nil
 	q.changed.Broadcast()
 }
