@@ -69,7 +69,7 @@ func (a *association) handleTimer(now clock.Instant) {
 // sendAudit lists the open streams' circuits, on another route than the last time.
 func (a *association) sendAudit(now clock.Instant) {
 	a.audit.unanswered = a.audit.unanswered[:0]
-	if !slices.ContainsFunc(a.streams.Values(), func(slot uint32) bool { return !a.listener.streams.getSlot(slot).HasEnded() }) {
+	if !slices.ContainsFunc(a.streams.Values(), func(slot uint32) bool { return a.listener.streams.getSlot(slot).usesCircuit() }) {
 		a.scheduleAudit(now)
 		return
 	}
@@ -99,7 +99,7 @@ func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, 
 	defer auditBufferPool.Put(buffer)
 	audit := &wirev1.Audit{Circuits: buffer.listed[:0]}
 	for index, slot := range slots {
-		if host := a.listener.streams.getSlot(slot); !host.HasEnded() {
+		if host := a.listener.streams.getSlot(slot); host.usesCircuit() {
 			buffer.circuits[index] = wirev1.AuditedCircuit{
 				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
 			}

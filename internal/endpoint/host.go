@@ -81,6 +81,10 @@ func (h *hostEnd) attach(now clock.Instant, owner *association, route stream.Rou
 	h.activate().Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
 }
 
+// usesCircuit is false for a stream that has ended, or that a router has detached. An audit
+// that listed such a circuit would keep it open at the ingress for a stream that answers nothing.
+func (h *hostEnd) usesCircuit() bool { return !h.HasEnded() && h.getStatus().IsAttached() }
+
 func (h *hostEnd) leaveCircuit() {
 	h.activate().Detach()
 	if h.association != nil {
