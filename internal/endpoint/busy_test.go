@@ -139,11 +139,18 @@ func measureLiveHeap() uint64 {
 	return readMetric("/gc/heap/live:bytes")
 }
 
+// measureCollection returns the median time and CPU of five collections.
 func measureCollection() string {
-	runtime.GC()
-	startedAt, startedCPU := time.Now(), measureCPU()
-	runtime.GC()
-	return fmt.Sprintf("gc=%s gc_cpu=%s", time.Since(startedAt).Round(time.Millisecond), (measureCPU() - startedCPU).Round(time.Millisecond))
+	var times, cpuTimes [5]time.Duration
+	for index := range times {
+		startedAt, startedCPU := time.Now(), measureCPU()
+		runtime.GC()
+		times[index] = time.Since(startedAt)
+		cpuTimes[index] = measureCPU() - startedCPU
+	}
+	slices.Sort(times[:])
+	slices.Sort(cpuTimes[:])
+	return fmt.Sprintf("gc=%s gc_cpu=%s", times[2].Round(time.Millisecond), cpuTimes[2].Round(time.Millisecond))
 }
 
 func readMetric(name string) uint64 {

@@ -98,6 +98,10 @@ func (m *Machine) Finish(now clock.Instant) {
 	isAckNeeded := m.receiver.ackAt != clock.Never && (!isStopSent || m.receiver.hasUnackedData)
 	if isAckNeeded && m.link == linkAttached {
 		m.transmit(now, m.route, m.receiver.selectAckClass(), Segment{})
+		// A client closes its circuit next, and so cannot answer a ping for this acknowledgment as a host does.
+		if alternate := m.routes.Select(m.route, 0); !m.isHost && alternate != m.route {
+			m.transmit(now, alternate, protocol.FlagBackground, Segment{})
+		}
 	}
 	m.Stop()
 }

@@ -178,6 +178,9 @@ func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, 
 	if err := m.receiveAck(now, route, incoming, isNewest); err != nil {
 		return err
 	}
+	if incoming.Has(FlagRoundTrip) && isNewest {
+		m.observeRoundTrip(now, now.Add(-incoming.RoundTrip))
+	}
 	if incoming.Has(FlagAckNow) {
 		m.receiver.requestAck(now)
 	} else if incoming.Has(FlagAckSoon) || (incoming.Has(FlagOpen) && isNewest) {
@@ -271,6 +274,9 @@ func (m *Machine) transmit(now clock.Instant, route Route, flags protocol.Flags,
 		// This segment may satisfy the peer's timeout, which then no longer covers the deferred one.
 		outgoing.Flags |= FlagAckSoon
 		m.endDeferral()
+	}
+	if m.receiver.hasDeferredData && m.isMeasured {
+		outgoing.Flags |= FlagRoundTrip
 	}
 	if m.isHost && m.isAccepted {
 		outgoing.Flags |= FlagAccepted

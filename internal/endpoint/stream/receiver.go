@@ -45,8 +45,10 @@ type receiver struct {
 	// isPeerWaiting is true while the peer's usual timeout runs for something that has arrived and is not yet acknowledged.
 	isPeerWaiting bool
 	// isAckLate says that only segments with FlagAckLater await ackAt.
-	isAckLate    bool
-	isDiscarding bool
+	isAckLate bool
+	// hasDeferredData says that data with FlagAckLater has arrived since the last acknowledgment.
+	hasDeferredData bool
+	isDiscarding    bool
 }
 
 func (r *receiver) nextOffset() uint64 {
@@ -103,6 +105,7 @@ func (r *receiver) receiveData(now clock.Instant, account *Account, incoming *Se
 	}
 	if incoming.Has(FlagAckLater) {
 		r.requestLateAck(now.Add(replyAckDelay))
+		r.hasDeferredData = len(incoming.Payload) > 0
 	} else {
 		r.requestAck(now.Add(ackDelay))
 	}
@@ -195,5 +198,6 @@ func (r *receiver) fillAck(account *Account, outgoing *Segment) {
 	r.ackAt = clock.Never
 	r.hasUnackedData = false
 	r.isPeerWaiting = false
+	r.hasDeferredData = false
 	r.isAckLate = false
 }

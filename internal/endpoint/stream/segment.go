@@ -62,6 +62,9 @@ const (
 	FlagPacketFlow
 	// FlagAckLater says that the sender is in no hurry for the acknowledgment.
 	FlagAckLater
+	// FlagRoundTrip, in the acknowledgment of a segment with FlagAckLater, says that RoundTrip is measured.
+	// The time until that acknowledgment tells the other end nothing.
+	FlagRoundTrip
 )
 
 // Segment is the plaintext of one frame.
@@ -83,7 +86,7 @@ type Segment struct {
 	Window uint64
 	// Echo is the highest Counter that the sender has received.
 	Echo uint64
-	// RoundTrip, with FlagOpen, is the client's estimate, which includes its own line. It travels in milliseconds.
+	// RoundTrip, with FlagOpen or FlagRoundTrip, is the sender's estimate, which includes its own line. It travels in milliseconds.
 	RoundTrip   time.Duration
 	Destination string
 	Payload     []byte
@@ -104,7 +107,7 @@ func (s *Segment) Append(buffer []byte) []byte {
 	for _, value := range [...]uint64{s.Offset, s.Ack, s.Window, s.Echo} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	if s.Has(FlagOpen) {
+	if s.Has(FlagOpen | FlagRoundTrip) {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(min(s.RoundTrip, maxOpenRoundTrip).Milliseconds()))
 	}
 	if s.Has(FlagCreate) {
@@ -123,7 +126,7 @@ func (s *Segment) Parse(counter uint64, plaintext []byte) error {
 	isValid := input.ReadUint16((*uint16)(&s.Flags)) && input.ReadUint8(&s.Round) && input.ReadUint8(&s.GapRound) &&
 		input.ReadUint8(&s.Generation) && input.ReadUint8(&s.MarkCount) &&
 		readOffset(&input, &s.Offset) && readOffset(&input, &s.Ack) && readOffset(&input, &s.Window) && readOffset(&input, &s.Echo)
-	if isValid && s.Has(FlagOpen) {
+	if isValid && s.Has(FlagOpen|FlagRoundTrip) {
 		var roundTripMs uint16
 		isValid = input.ReadUint16(&roundTripMs)
 		s.RoundTrip = min(time.Duration(roundTripMs)*time.Millisecond, maxOpenRoundTrip)
