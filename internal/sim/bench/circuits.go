@@ -18,9 +18,7 @@ const (
 	circuitEpoch = 1
 	// One circuit in forbiddenDialInterval must be denied, as in the reference scenario.
 	forbiddenDialInterval = 750
-	// maxReportLength bounds the opened circuits of one report, and the ended ones.
-	maxReportLength = 2048
-	sourceAddress   = "198.51.100.17:49152"
+	sourceAddress         = "198.51.100.17:49152"
 )
 
 // circuit holds no pointer, so the generator's collector does not scan the live ones.
@@ -47,6 +45,8 @@ type unreportedCircuit struct {
 	circuit
 	// started has no recorder if the circuit's dial has already been measured.
 	started operation
+	// dueAt is when the router's timer found the circuit.
+	dueAt clock.Instant
 }
 
 // newCircuitStream opens circuits. A miss of the ticket cache is measured by its dial. Any other
@@ -68,7 +68,7 @@ func (f *fleet) newCircuitStream(missShare float64) stream {
 func (f *fleet) openCircuit(opened circuit, started operation) {
 	ingress := f.devices[opened.device].router
 	ingress.mutex.Lock()
-	ingress.unreported = append(ingress.unreported, unreportedCircuit{opened, started})
+	ingress.unreported = append(ingress.unreported, unreportedCircuit{circuit: opened, started: started})
 	ingress.mutex.Unlock()
 	// At worst every circuit is a new access at its egress.
 	egress, access := f.describeAccess(opened)
@@ -128,37 +128,6 @@ func verifyReport(reply *wirev1.ControllerMessage, err error) error {
 		return fmt.Errorf("reply=%v to a report of allowed circuits with the right digest", reply)
 	}
 	return err
-}
-
-// sendReports sends what has accumulated since the last call. Latency runs from dueAt.
-func (r *router) sendReports(dueAt clock.Instant) {
-	r.mutex.Lock()
-	unreported, accesses := r.unreported, r.accesses
-	r.unreported, r.accesses = nil, nil
-	r.mutex.Unlock()
-	for batch := range slices.Chunk(unreported, maxReportLength) {
-		r.mutex.Lock()
-		report := r.buildReport(batch, sourceAddress)
-		r.mutex.Unlock()
-		r.startRequest(report, func(reply *wirev1.ControllerMessage, err error) {
-			if err = verifyReport(reply, err); err != nil {
-				err = r.fleet.noteWrongAnswer(fmt.Errorf("report of router %s: %w", r.node.Name, err))
-			}
-			for _, reported := range batch {
-				if reported.started.recorder != nil {
-					reported.started.finishFrom(dueAt, r.conn.LastReceived(), err)
-				}
-			}
-		})
-	}
-	for batch := range slices.Chunk(accesses, maxReportLength) {
-		request := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: &wirev1.RevalidateRequest{Accesses: batch}}}
-		r.startRequest(request, func(reply *wirev1.ControllerMessage, err error) {
-			if reply != nil && (err != nil || len(reply.GetRevalidate().GetDenied()) > 0) {
-				_ = r.fleet.noteWrongAnswer(fmt.Errorf("router %s got reply=%v for allowed accesses", r.node.Name, reply))
-			}
-		})
-	}
 }
 
 // noteWrongAnswer makes verifyRecords fail, in case no measured operation does.

@@ -190,6 +190,7 @@ func (f *fleet) loginDevices(ctx context.Context) error {
 		member := &f.devices[index]
 		reply, err := member.router.call(ctx, f.newLoginRequest(member))
 		member.token = reply.GetLogin().GetToken()
+		member.noteSession()
 		return err
 	})
 }

@@ -13,8 +13,9 @@ import (
 const (
 	latencyLimit = 50 * time.Millisecond
 	// usefulLatency is the latency up to which an answer counts as goodput.
-	usefulLatency = 500 * time.Millisecond
-	windowLength  = 100 * time.Millisecond
+	usefulLatency    = 500 * time.Millisecond
+	windowLength     = 100 * time.Millisecond
+	windowsPerSecond = int(time.Second / windowLength)
 
 	bucketWidth = 100 * time.Microsecond
 	// bucketCount makes a latency above 2 s count as a failure.
@@ -52,7 +53,17 @@ func (h *histogram) findPercentile(quantile float64, attemptedCount int64) *floa
 
 // window counts the operations that were due within one windowLength.
 type window struct {
-	attemptedCount, timelyCount, usefulCount atomic.Int64
+	all timeliness
+	// misses counts the circuits that waited for a dial.
+	misses      timeliness
+	usefulCount atomic.Int64
+}
+
+// timeliness counts operations, and those of them that were answered within latencyLimit.
+type timeliness struct{ attemptedCount, timelyCount atomic.Int64 }
+
+func isP99WithinLimit(attemptedCount, timelyCount int64) bool {
+	return 100*timelyCount >= 99*attemptedCount
 }
 
 // recorder collects the outcomes of one stream's operations.
@@ -72,9 +83,24 @@ type recorder struct {
 
 func (r *recorder) countAttempted() (count int64) {
 	for i := range r.windows {
-		count += r.windows[i].attemptedCount.Load()
+		count += r.windows[i].all.attemptedCount.Load()
 	}
 	return count
+}
+
+// listSlowSeconds returns the seconds from the start in which p99 was not within latencyLimit.
+func (r *recorder) listSlowSeconds() (seconds []int) {
+	for second := 0; second*windowsPerSecond < len(r.windows); second++ {
+		var attemptedCount, timelyCount int64
+		for i := second * windowsPerSecond; i < min((second+1)*windowsPerSecond, len(r.windows)); i++ {
+			attemptedCount += r.windows[i].all.attemptedCount.Load()
+			timelyCount += r.windows[i].all.timelyCount.Load()
+		}
+		if !isP99WithinLimit(attemptedCount, timelyCount) {
+			seconds = append(seconds, second)
+		}
+	}
+	return seconds
 }
 
 // operation is one request in flight.
@@ -89,7 +115,7 @@ func (r *recorder) startOperation(dueAt, now clock.Instant) operation {
 	started := operation{recorder: r, dueAt: dueAt}
 	r.pendingCount.Add(1)
 	r.lags.add(now.Sub(dueAt))
-	started.findWindow().attemptedCount.Add(1)
+	started.findWindow().all.attemptedCount.Add(1)
 	return started
 }
 
@@ -104,6 +130,7 @@ func (o operation) finish(answeredAt clock.Instant, err error) {
 
 func (o operation) markMiss() operation {
 	o.recorder.missCount.Add(1)
+	o.findWindow().misses.attemptedCount.Add(1)
 	o.isMiss = true
 	return o
 }
@@ -125,7 +152,10 @@ func (o operation) finishFrom(sentAt, answeredAt clock.Instant, err error) {
 		o.recorder.missLatencies.add(latency)
 	}
 	if latency < latencyLimit {
-		counts.timelyCount.Add(1)
+		counts.all.timelyCount.Add(1)
+		if o.isMiss {
+			counts.misses.timelyCount.Add(1)
+		}
 	}
 	if latency < usefulLatency {
 		counts.usefulCount.Add(1)

@@ -44,6 +44,7 @@ func (f *fleet) buildLogin(member *device, _ *rand.Rand) (*wirev1.RouterMessage,
 		if err != nil {
 			return err
 		}
+		member.noteSession()
 		return f.cluster.verifySession(reply.GetLogin().GetToken(), uint32(member.Identity), member.getPublicKey())
 	}
 }
@@ -91,6 +92,7 @@ func (f *fleet) buildConfirmation(member *device, _ *rand.Rand) (*wirev1.RouterM
 	session.ExpiresAt = session.IssuedAt.Add(token.MaxSessionLifetime / 2)
 	check := &wirev1.SessionCheck{Device: f.describeDevice(member)}
 	check.Token, _ = token.IssueSession(token.SigningKey{ID: session.KeyID, Private: f.cluster.signingKey}, session)
+	member.noteSession()
 	request := &wirev1.ConfirmRequest{Sessions: []*wirev1.SessionCheck{check}}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: request}}, func(reply *wirev1.ControllerMessage, err error) error {
 		verdicts := reply.GetConfirm().GetSessions()

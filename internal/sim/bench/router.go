@@ -39,7 +39,10 @@ type router struct {
 	lastRequestID uint64
 	// pending is nil once the connection has ended.
 	pending map[uint64]replyHandler
+	// changedDevices have a session that the controller's presence lacks.
+	changedDevices []*device
 	circuitLedger
+	reportQueue
 }
 
 func (r *router) id() uint32          { return r.node.ObjectID }
@@ -52,6 +55,7 @@ func (r *router) connect(ctx context.Context, address string) error {
 	}
 	r.conn, r.pending = transport.NewConn(secured, connectionLimits), map[uint64]replyHandler{}
 	r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: r.incarnation(), Address: r.node.Name + ".invalid:1"}}})
+	r.windowOpened = make(chan struct{}, 1)
 	ended := make(chan struct{})
 	r.fleet.tasks.Go(func() {
 		defer close(ended)
@@ -63,7 +67,14 @@ func (r *router) connect(ctx context.Context, address string) error {
 
 // send ignores errors, because they end the connection and fail its requests.
 func (r *router) send(message *wirev1.RouterMessage) {
-	_ = r.conn.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, message)
+	flags := protocol.FlagUrgent
+	switch message.Body.(type) {
+	case *wirev1.RouterMessage_Circuits, *wirev1.RouterMessage_Revalidate, *wirev1.RouterMessage_Devices,
+		*wirev1.RouterMessage_Tickets, *wirev1.RouterMessage_Routes, *wirev1.RouterMessage_Confirm:
+		// A real router sends its own batches in the data class.
+		flags = 0
+	}
+	_ = r.conn.SendMessage(nil, protocol.Flow{}, flags, message)
 }
 
 func (r *router) startRequest(message *wirev1.RouterMessage, handle replyHandler) {
@@ -147,21 +158,26 @@ func (r *router) failPending(cause error) {
 func (r *router) runTimers(ended <-chan struct{}) {
 	// The offset spreads the routers over the interval, as their start times would.
 	dueAt := clock.ReadProcessClock().Add(time.Duration(r.incarnation() % uint64(protocol.ReportInterval)))
-	heartbeatAt, timer := dueAt, time.NewTimer(0)
+	heartbeatAt, timer := dueAt, time.NewTimer(dueAt.Sub(clock.ReadProcessClock()))
 	defer timer.Stop()
-	for ; ; dueAt = dueAt.Add(protocol.ReportInterval) {
-		timer.Reset(dueAt.Sub(clock.ReadProcessClock()))
+	for {
 		select {
 		case <-ended:
 			return
+		case <-r.windowOpened:
+			r.sendReports()
+			continue
 		case <-timer.C:
 		}
-		r.reportMutex.Lock()
-		r.sendReports(dueAt)
-		r.reportMutex.Unlock()
+		r.queueReports(dueAt)
+		r.sendReports()
 		if dueAt >= heartbeatAt {
 			heartbeatAt = heartbeatAt.Add(protocol.HeartbeatInterval)
+			r.sendChangedDevices()
 			r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Heartbeat{Heartbeat: &wirev1.Heartbeat{Epoch: circuitEpoch}}})
 		}
+		// A real router also reports with each heartbeat.
+		dueAt = min(dueAt.Add(protocol.ReportInterval), heartbeatAt)
+		timer.Reset(dueAt.Sub(clock.ReadProcessClock()))
 	}
 }

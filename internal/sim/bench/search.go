@@ -26,6 +26,8 @@ const (
 	overloadFactor = 3
 	// normalFactor is the share of the peak rate that follows an overload.
 	normalFactor = 0.7
+	// normalDuration is how long that share is offered.
+	normalDuration = 10 * time.Second
 )
 
 // measurement is one constant rate.
@@ -96,7 +98,8 @@ func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*se
 	m.attemptedCount = m.countAttempted()
 	b.logger.Info("measured", "offered", math.Round(step.rate), "answered", m.computeRate(), "shed", m.shedCount.Load(), "duration", step.duration,
 		"p50_ms", formatPercentile(m.findPercentile(0.5)), "p99_ms", formatPercentile(m.findPercentile(0.99)),
-		"miss_p99_ms", formatPercentile(m.findMissPercentile(0.99)), "lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation())
+		"miss_p99_ms", formatPercentile(m.findMissPercentile(0.99)), "lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation(),
+		"slow_seconds", m.listSlowSeconds())
 	return m, nil
 }
 
@@ -162,15 +165,16 @@ type overloadResult struct {
 	GoodputShare     float64 `json:"goodput_share"`
 	// RecoveryMs runs from the end of the overload until p99 has been within
 	// the limit in every 100 ms window for a second. It is null if that never happens.
-	RecoveryMs        *int64   `json:"recovery_ms"`
+	RecoveryMs *int64 `json:"recovery_ms"`
+	// DeviceRecoveryMs is the same for the requests that a device waits for, which excludes reports.
+	DeviceRecoveryMs  *int64   `json:"device_recovery_ms"`
 	MaxStatusGapMs    int64    `json:"max_status_gap_ms,omitempty"`
 	GeneratorLagP99Ms *float64 `json:"generator_lag_p99_ms"`
 }
 
 func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate float64) (*overloadResult, error) {
-	const stableWindowCount = int(time.Second / windowLength)
 	overloadDuration := (b.duration / 2).Truncate(windowLength)
-	phases := []phase{{overloadFactor * peakRate, overloadDuration}, {normalFactor * peakRate, 5 * time.Second}}
+	phases := []phase{{overloadFactor * peakRate, overloadDuration}, {normalFactor * peakRate, normalDuration}}
 	prepareHeap(phases...)
 	if offered.statusGap != nil {
 		offered.statusGap.Store(0)
@@ -179,28 +183,40 @@ func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate 
 	if err != nil {
 		return nil, err
 	}
-	var attemptedCount, usefulCount int64
-	measured := &overloadResult{OfferedPerSecond: overloadFactor * peakRate}
-	overloadWindowCount, stableCount := int(overloadDuration/windowLength), 0
-	for i := range outcomes.windows {
-		counts := &outcomes.windows[i]
-		attemptedCount += counts.attemptedCount.Load()
-		if i < overloadWindowCount {
-			usefulCount += counts.usefulCount.Load()
-			continue
-		}
-		if stableCount++; 100*counts.timelyCount.Load() < 99*counts.attemptedCount.Load() {
-			stableCount = 0
-		}
-		if stableCount == stableWindowCount && measured.RecoveryMs == nil {
-			measured.RecoveryMs = new(int64(i+1-stableCount-overloadWindowCount) * windowLength.Milliseconds())
-		}
+	var usefulCount int64
+	overloadWindowCount := int(overloadDuration / windowLength)
+	for i := range overloadWindowCount {
+		usefulCount += outcomes.windows[i].usefulCount.Load()
+	}
+	normal := outcomes.windows[overloadWindowCount:]
+	measured := &overloadResult{
+		OfferedPerSecond: overloadFactor * peakRate,
+		RecoveryMs:       findRecoveryMs(normal, func(w *window) *timeliness { return &w.all }),
+	}
+	measured.DeviceRecoveryMs = measured.RecoveryMs
+	if outcomes.missCount.Load() > 0 {
+		measured.DeviceRecoveryMs = findRecoveryMs(normal, func(w *window) *timeliness { return &w.misses })
 	}
 	measured.GoodputPerSecond = math.Round(float64(usefulCount) / overloadDuration.Seconds())
 	measured.GoodputShare = math.Round(measured.GoodputPerSecond/peakRate*100) / 100
-	measured.GeneratorLagP99Ms = outcomes.lags.findPercentile(0.99, attemptedCount)
+	measured.GeneratorLagP99Ms = outcomes.lags.findPercentile(0.99, outcomes.countAttempted())
 	if offered.statusGap != nil {
 		measured.MaxStatusGapMs = time.Duration(offered.statusGap.Load()).Milliseconds()
 	}
 	return measured, nil
+}
+
+// findRecoveryMs returns the start of the first second in which every window has p99 within the limit, or nil.
+func findRecoveryMs(windows []window, selectCounts func(*window) *timeliness) *int64 {
+	stableCount := 0
+	for i := range windows {
+		counts := selectCounts(&windows[i])
+		if stableCount++; !isP99WithinLimit(counts.attemptedCount.Load(), counts.timelyCount.Load()) {
+			stableCount = 0
+		}
+		if stableCount == windowsPerSecond {
+			return new(int64(i+1-stableCount) * windowLength.Milliseconds())
+		}
+	}
+	return nil
 }
