@@ -73,7 +73,7 @@ func NewCommand() *cobra.Command {
 	flags.Float64Var(&settings.missShare, "miss-share", defaultMissShare, "for dial: the fraction of circuits that miss the ticket cache; 1 is ticket_cache: off")
 	flags.BoolVar(&settings.https, "https", false, "for login: use one new HTTPS connection per login instead of routers")
 	flags.BoolVar(&settings.roofline, "roofline", true, "for dial and login: also measure the rate of the unavoidable work alone")
-	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file")
+	flags.StringVar(&settings.profileFile, "profile", "", "write a CPU profile of the controller during the reported measurement to this file, and a heap profile to FILE.heap")
 	command.AddCommand(newServeCommand(), newRooflineCommand())
 	return command
 }

@@ -59,7 +59,14 @@ func writeProfile(request profileRequest) error {
 		time.Sleep(request.Duration)
 		pprof.StopCPUProfile()
 	}
-	return errors.Join(err, file.Close())
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	heapFile, err := os.Create(request.File + ".heap")
+	if err != nil {
+		return err
+	}
+	return errors.Join(pprof.WriteHeapProfile(heapFile), heapFile.Close())
 }
 
 // server is a child process on the benchmark's server processors.
