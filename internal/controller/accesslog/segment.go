@@ -126,9 +126,9 @@ func appendFixed[Value preamble | summary | sealedHeader](buffer []byte, value V
 	return buffer
 }
 
-// encodeSealed returns the content of a sealed segment's file.
-func (s *openSegment) encodeSealed() []byte {
-	content := appendFixed(nil, sealedHeader{
+// appendSealed appends the content of a sealed segment's file.
+func (s *openSegment) appendSealed(buffer []byte) []byte {
+	content := appendFixed(buffer, sealedHeader{
 		Preamble:        preamble{magic, formatVersion},
 		Summary:         s.summary,
 		SummaryChecksum: crc32.ChecksumIEEE(appendFixed(nil, s.summary)),

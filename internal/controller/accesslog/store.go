@@ -49,7 +49,8 @@ type Store struct {
 	isDirty, isFileNew bool
 	// isFailing says that the last operation on the disk failed.
 	isFailing bool
-	chunk     []byte
+	// buffer holds the content of one write.
+	buffer []byte
 
 	// mutex is a leaf, and is never held during I/O. Only the writer changes the fields below.
 	mutex sync.Mutex
@@ -171,6 +172,10 @@ func (s *Store) Append(batches [][]byte) (lostCount uint64) {
 	writtenSize := len(s.open.records)
 	for _, records := range batches {
 		s.mutex.Lock()
+		if s.open.records == nil {
+			// Growth by append would allocate five times the segment's size. The last batch may exceed segmentSize.
+			s.open.records = make([]byte, 0, s.segmentSize+s.segmentSize/8)
+		}
 		s.open.add(records)
 		s.mutex.Unlock()
 		if len(s.open.records) >= s.segmentSize {
@@ -186,19 +191,19 @@ func (s *Store) Append(batches [][]byte) (lostCount uint64) {
 
 // writeChunk writes the open segment's records from offset, or all of them to a new file.
 func (s *Store) writeChunk(offset int) (err error) {
-	s.chunk = s.chunk[:0]
+	s.buffer = s.buffer[:0]
 	if s.file == nil {
 		if s.file, err = s.options.FS.Create(s.joinPath(s.openNumber, openSuffix), vfs.WriteCategoryUnspecified); err != nil {
 			s.file = nil
 			return err
 		}
-		s.chunk = appendFixed(s.chunk, preamble{magic, formatVersion})
+		s.buffer = appendFixed(s.buffer, preamble{magic, formatVersion})
 		s.isFileNew = true
 		offset = 0
 	}
-	s.chunk = appendChunk(s.chunk, s.open.records[offset:])
+	s.buffer = appendChunk(s.buffer, s.open.records[offset:])
 	s.isDirty = true
-	if _, err = s.file.Write(s.chunk); err != nil {
+	if _, err = s.file.Write(s.buffer); err != nil {
 		s.closeFile()
 	}
 	return err
@@ -220,7 +225,8 @@ func (s *Store) reportError(err error) {
 }
 
 func (s *Store) sealSegment() (lostCount uint64) {
-	content := s.open.encodeSealed()
+	s.buffer = s.open.appendSealed(s.buffer[:0])
+	content := s.buffer
 	segment := &sealedSegment{number: s.openNumber, size: int64(len(content)), summary: s.open.summary}
 	err := s.writeSealed(content)
 	s.reportError(err)

@@ -17,7 +17,7 @@ const (
 )
 
 const (
-	estimatedRecordSize = 144
+	estimatedRecordSize = 192
 	maxAddressLength    = 128
 )
 
