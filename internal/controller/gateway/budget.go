@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"maps"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
 // budgetKind is a resource of which each identity has its own share.
@@ -51,19 +49,21 @@ type budgetKey struct {
 // The zero value is ready, and safe for concurrent use.
 type budgets struct {
 	// mutex is a leaf.
-	mutex   sync.Mutex
-	buckets map[budgetKey]*rate.Limiter
-	// purgeCount is the size of buckets at which the full ones are deleted.
+	mutex sync.Mutex
+	// fullAt holds the time at which each bucket is full again. Unlike a rate.Limiter, it has no pointer for the garbage collector to follow.
+	fullAt map[budgetKey]clock.Instant
+	// purgeCount is the size of fullAt at which the full ones are deleted.
 	purgeCount int
 }
 
 // admit takes one request from the identity's budget of kind, or returns OVERLOADED.
-func (b *budgets) admit(identity uint32, kind budgetKind, now time.Time) error {
+func (b *budgets) admit(identity uint32, kind budgetKind, now clock.Instant) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if bytes := b.buckets[budgetKey{identity, replyByteBudget}]; bytes != nil && bytes.TokensAt(now) <= 0 {
+	if !b.hasToken(budgetKey{identity, replyByteBudget}, now) {
 		kind = replyByteBudget
-	} else if b.findBucket(budgetKey{identity, kind}, now).AllowN(now, 1) {
+	} else if key := (budgetKey{identity, kind}); b.hasToken(key, now) {
+		b.takeTokens(key, 1, now)
 		return nil
 	}
 	limit := budgetLimits[kind]
@@ -73,24 +73,30 @@ func (b *budgets) admit(identity uint32, kind budgetKind, now time.Time) error {
 }
 
 // chargeReply may overdraw the identity's budget of bytes, which admit then waits for.
-func (b *budgets) chargeReply(identity uint32, size int, now time.Time) {
+func (b *budgets) chargeReply(identity uint32, size int, now clock.Instant) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.findBucket(budgetKey{identity, replyByteBudget}, now).ReserveN(now, size)
+	b.takeTokens(budgetKey{identity, replyByteBudget}, size, now)
 }
 
-func (b *budgets) findBucket(key budgetKey, now time.Time) *rate.Limiter {
-	if bucket := b.buckets[key]; bucket != nil {
-		return bucket
+func (k budgetKind) computeRefillTime(tokenCount int) time.Duration {
+	return time.Duration(tokenCount) * time.Second / time.Duration(budgetLimits[k].perSecond)
+}
+
+func (b *budgets) hasToken(key budgetKey, now clock.Instant) bool {
+	return b.fullAt[key].Sub(now) <= key.kind.computeRefillTime(budgetLimits[key.kind].burst-1)
+}
+
+func (b *budgets) takeTokens(key budgetKey, count int, now clock.Instant) {
+	if len(b.fullAt) >= b.purgeCount {
+		kept := map[budgetKey]clock.Instant{}
+		for other, fullAt := range b.fullAt {
+			if fullAt > now {
+				kept[other] = fullAt
+			}
+		}
+		b.fullAt = kept
+		b.purgeCount = minPurgeCount + 2*len(kept)
 	}
-	if b.buckets == nil {
-		b.buckets = map[budgetKey]*rate.Limiter{}
-	}
-	if len(b.buckets) >= b.purgeCount {
-		maps.DeleteFunc(b.buckets, func(_ budgetKey, bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) })
-		b.purgeCount = minPurgeCount + 2*len(b.buckets)
-	}
-	limit := budgetLimits[key.kind]
-	b.buckets[key] = rate.NewLimiter(rate.Limit(limit.perSecond), limit.burst)
-	return b.buckets[key]
+	b.fullAt[key] = max(b.fullAt[key], now).Add(key.kind.computeRefillTime(count))
 }

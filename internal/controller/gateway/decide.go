@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -185,7 +185,7 @@ func (c *connection) confirmSessions(state *decision.State, request *wirev1.Conf
 
 func (c *connection) confirmSession(state *decision.State, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
 	if check.Token != "" {
-		if err := c.budgets.admit(check.Device.GetIdentityId(), dialBudget, time.Now()); err != nil {
+		if err := c.budgets.admit(check.Device.GetIdentityId(), dialBudget, clock.ReadProcessClock()); err != nil {
 			return nil, err
 		}
 	}

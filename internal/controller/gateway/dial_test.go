@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/token"
@@ -175,7 +176,7 @@ func TestControllerThatIsBehindAllowsButNeverDenies(t *testing.T) {
 func TestFloodSpendsOnlyItsOwnBudget(t *testing.T) {
 	for kind := loginBudget; kind < replyByteBudget; kind++ {
 		var source budgets
-		limit, now := budgetLimits[kind], testTime
+		limit, now := budgetLimits[kind], clock.Instant(time.Hour)
 		admitAll := func() (count int) {
 			for ; source.admit(deviceID, kind, now) == nil; count++ {
 				// Other identities force purges.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -94,7 +93,7 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, de
 	}}
 	arrivedAt, identity := clock.ReadProcessClock(), device.GetIdentityId()
 	source, rule := &g.httpsSources[identity%httpsLaneCount], handlings[kind]
-	if err := source.budgets.admit(identity, rule.budget, time.Now()); err != nil {
+	if err := source.budgets.admit(identity, rule.budget, clock.ReadProcessClock()); err != nil {
 		task.Refuse(err)
 	} else {
 		g.scheduler.Submit(&source.lane, schedule.Request{Task: task, Class: rule.class, Identity: identity / httpsLaneCount, ArrivedAt: arrivedAt})

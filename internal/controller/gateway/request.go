@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
@@ -118,7 +116,7 @@ func (r *request) submit(size int) {
 		rule.class = schedule.Dial
 	}
 	if rule.budget != noBudget {
-		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, time.Now()); err != nil {
+		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, r.arrivedAt); err != nil {
 			r.Refuse(err)
 			return
 		}
@@ -231,7 +229,7 @@ func (r *request) sendReply(reply *wirev1.ControllerMessage) error {
 	case r.operation != operationReport && c.wire.QueueSize() > maxReplyBacklog:
 		return schedule.NewOverloadError("the router's send queue is full")
 	case identity != 0:
-		c.budgets.chargeReply(identity, size, time.Now())
+		c.budgets.chargeReply(identity, size, clock.ReadProcessClock())
 	}
 	_ = c.wire.SendMessage(r.batch, protocol.Flow{Ingress: c.id, Identity: ids.Identity(identity)}, 0, reply)
 	return nil
