@@ -30,18 +30,19 @@ func internAttribute(attribute string) string {
 // attributeSets interns the attribute lists of identities. ID 0 is the empty
 // list. IDs and hashes are local to one process and appear in no snapshot stream.
 type attributeSets struct {
-	sets            persistent.Vector[*attributeSet]
+	// shortSets holds the lists that fit, and longSets the others. An entry of shortSets is never
+	// overwritten, because callers keep slices of it. Its page is deleted with the page's last reference.
+	shortSets       persistent.Pages[[persistent.PageSize]shortSet]
+	longSets        persistent.Vector[*[]string]
 	referenceCounts persistent.Vector[uint32]
 	// buckets is a hash table whose slices are immutable.
 	buckets persistent.Vector[*[]bucketEntry]
 	lastID  uint32
 }
 
-type attributeSet struct {
-	attributes []string
-	// inline backs a short list, which saves each access decision a cache miss.
-	inline [4]string
-}
+// shortSet is padded with empty strings, which are not valid attributes. It is no object of its own,
+// which saves each access decision a cache miss, and the garbage collector millions of marks.
+type shortSet [4]string
 
 type bucketEntry struct{ hash, id uint32 }
 
@@ -64,7 +65,15 @@ func (a *attributeSets) findAttributes(id uint32) []string {
 	if id == 0 {
 		return nil
 	}
-	return a.sets.Get(id).attributes
+	if long := a.longSets.Get(id); long != nil {
+		return *long
+	}
+	set := &a.shortSets.Get(id)[id%persistent.PageSize]
+	length := len(set)
+	for length > 0 && set[length-1] == "" {
+		length--
+	}
+	return set[:length:length]
 }
 
 // acquire adds a reference to the set of the sorted attributes, and returns its ID.
@@ -79,14 +88,16 @@ func (a *attributeSets) acquire(owner persistent.Owner, attributes []string) uin
 			return entry.id
 		}
 	}
-	set := &attributeSet{}
-	set.attributes = set.inline[:0]
-	for _, attribute := range attributes {
-		set.attributes = append(set.attributes, internAttribute(attribute))
+	interned := make([]string, len(attributes))
+	for i, attribute := range attributes {
+		interned[i] = internAttribute(attribute)
 	}
-	set.attributes = slices.Clip(set.attributes)
 	a.lastID++
-	a.sets.Set(owner, a.lastID, set)
+	if len(interned) <= len(shortSet{}) {
+		copy(a.shortSets.Edit(owner, a.lastID)[a.lastID%persistent.PageSize][:], interned)
+	} else {
+		a.longSets.Set(owner, a.lastID, &interned)
+	}
 	a.referenceCounts.Set(owner, a.lastID, 1)
 	a.buckets.Set(owner, hash%attributeBucketCount, new(slices.Concat(a.findBucket(hash), []bucketEntry{{hash, a.lastID}})))
 	return a.lastID
@@ -102,6 +113,9 @@ func (a *attributeSets) release(owner persistent.Owner, id uint32) {
 		hash := hashAttributes(a.findAttributes(id))
 		bucket := slices.DeleteFunc(slices.Clone(a.findBucket(hash)), func(entry bucketEntry) bool { return entry.id == id })
 		a.buckets.Set(owner, hash%attributeBucketCount, &bucket)
-		a.sets.Set(owner, id, nil)
+		a.longSets.Set(owner, id, nil)
+		if !a.referenceCounts.HasPage(id) {
+			a.shortSets.Delete(owner, id)
+		}
 	}
 }

@@ -15,6 +15,9 @@ func (v *Vector[T]) Get(id uint32) (value T) {
 	return value
 }
 
+// HasPage reports whether any ID of the page of id has a value.
+func (v *Vector[T]) HasPage(id uint32) bool { return v.pages.Get(id) != nil }
+
 // Set stores the value of id. Storing the zero value deletes it.
 func (v *Vector[T]) Set(owner Owner, id uint32, value T) {
 	if v.Get(id) == value {
