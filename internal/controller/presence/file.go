@@ -101,7 +101,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 			}
 			t.putAttachment(saved.Identity, saved.ObservedMs, attachment{
 				feed: t.feeds[saved.Router], keyPrefix: saved.KeyPrefix, isOnline: saved.IsHeld, reportedAtMs: saved.ObservedMs,
-				sourceAddress: saved.SourceAddress, version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs,
+				sourceAddress: newAddress(saved.SourceAddress), version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs,
 			})
 		}
 	}
@@ -131,7 +131,7 @@ func (t *Table) save(file File) error {
 	nowMs := t.readTimeMs()
 	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
 	t.mutex.Lock()
-	isChanged, identityCount := t.isChanged, len(t.identities)
+	isChanged, identityCount := t.isChanged, len(t.devices.identities)
 	t.isChanged = false
 	header.StartedAtMs = t.startedAtMs
 	for router, current := range t.feeds {
@@ -159,12 +159,12 @@ func (t *Table) save(file File) error {
 func (t *Table) appendSaved(page []savedAttachment, start, end int, nowMs int64) []savedAttachment {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for _, id := range t.identities[start:end] {
-		for _, found := range t.devices[id] {
+	for _, id := range t.devices.identities[start:end] {
+		for _, found := range t.devices.appendList(make([]attachment, 0, usualAttachmentCount), id) {
 			lastSeenMs, observedMs := found.readTimes(nowMs)
 			page = append(page, savedAttachment{
 				Identity: id, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
-				SourceAddress: found.sourceAddress, Version: found.version.Value(),
+				SourceAddress: found.sourceAddress.String(), Version: found.version.Value(),
 				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs,
 			})
 		}

@@ -20,7 +20,9 @@ const (
 	identitySlack = 1 << 20
 	// maxAttachmentCount bounds the routers and keys that are remembered for one identity.
 	maxAttachmentCount = 16
-	maxTextLength      = 128
+	// usualAttachmentCount sizes the buffers that stay on the stack.
+	usualAttachmentCount = 4
+	maxTextLength        = 128
 )
 
 // feed is the reports of one control connection, from its full report on.
@@ -36,7 +38,7 @@ type feed struct {
 type attachment struct {
 	feed                        *feed
 	keyPrefix                   uint64
-	sourceAddress               string
+	sourceAddress               address
 	version                     unique.Handle[string]
 	sessionExpiryMs, lastSeenMs int64
 	reportedAtMs                int64
@@ -60,10 +62,8 @@ type Table struct {
 	readTimeMs func() int64
 
 	// mutex is a leaf. No holder scans all devices.
-	mutex sync.RWMutex
-	// devices is a map, because each recovery skips millions of IDs. identities lists its keys, and only grows.
-	devices    map[ids.Identity][]attachment
-	identities []ids.Identity
+	mutex   sync.RWMutex
+	devices attachmentLists
 	// feeds holds each router's newest feed.
 	feeds    map[ids.Router]*feed
 	refusals map[ids.Identity]Refusal
@@ -76,7 +76,7 @@ type Table struct {
 // NewTable returns an empty Table.
 func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
-		readTimeMs: readTimeMs, devices: map[ids.Identity][]attachment{},
+		readTimeMs: readTimeMs, devices: attachmentLists{heads: map[ids.Identity]position{}},
 		feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{},
 	}
 }
@@ -105,7 +105,7 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 		}
 		t.putAttachment(ids.Identity(state.IdentityId), nowMs, attachment{
 			feed: current, keyPrefix: state.KeyPrefix, isOnline: state.Online, reportedAtMs: nowMs,
-			sourceAddress: sanitizeText(state.SourceAddress), version: unique.Make(sanitizeText(state.Version)),
+			sourceAddress: newAddress(state.SourceAddress), version: unique.Make(sanitizeText(state.Version)),
 			sessionExpiryMs: state.SessionExpiryMs, lastSeenMs: min(cmp.Or(max(state.LastSeenMs, 0), nowMs), nowMs),
 		})
 	}
@@ -117,10 +117,7 @@ func sanitizeText(text string) string {
 
 // putAttachment keeps, for each key, the attachments that are held and the newest other one.
 func (t *Table) putAttachment(id ids.Identity, nowMs int64, added attachment) {
-	if _, isKnown := t.devices[id]; !isKnown {
-		t.identities = append(t.identities, id)
-	}
-	attachments := slices.DeleteFunc(t.devices[id], func(other attachment) bool {
+	attachments := slices.DeleteFunc(t.devices.appendList(make([]attachment, 0, usualAttachmentCount), id), func(other attachment) bool {
 		return other.keyPrefix == added.keyPrefix && other.feed.router == added.feed.router
 	})
 	attachments = append(attachments, added)
@@ -138,7 +135,7 @@ func (t *Table) putAttachment(id ids.Identity, nowMs int64, added attachment) {
 		hasEnded = true
 		return isSuperseded
 	})
-	t.devices[id] = attachments[:min(len(attachments), maxAttachmentCount)]
+	t.devices.replaceList(id, attachments[:min(len(attachments), maxAttachmentCount)])
 }
 
 // EndFeed records that router's control connection has ended, and was last heard silenceMs ago.
@@ -184,7 +181,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	*device = Device{Routers: device.Routers[:0]}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	attachments := t.devices[identity.ID]
+	attachments := t.devices.appendList(make([]attachment, 0, usualAttachmentCount), identity.ID)
 	var (
 		newest         *attachment
 		otherKeySeenMs int64
@@ -213,7 +210,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	if newest == nil {
 		return
 	}
-	device.SourceAddress = newest.sourceAddress
+	device.SourceAddress = newest.sourceAddress.String()
 	device.Version = newest.version.Value()
 	device.IsStale = newest.isHeld() && newest.feed.endedAtMs != 0
 	if !device.IsOnline {

@@ -116,8 +116,8 @@ func TestInvalidReportsAreBounded(t *testing.T) {
 	}
 	f.report(1, false, newState(true, "\xff"+string(make([]byte, 1000)), 1<<60))
 	device := f.readDevice(1)
-	if len(f.devices) != 1 || len(f.devices[1]) != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
-		t.Errorf("%d identities, %d attachments, device = %+v", len(f.devices), len(f.devices[1]), device)
+	if len(f.devices.heads) != 1 || f.devices.lastPosition != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
+		t.Errorf("%d identities, %d attachments, device = %+v", len(f.devices.heads), f.devices.lastPosition, device)
 	}
 }
 
@@ -150,7 +150,7 @@ func TestRestartKeepsLastSeenAndClaimsNoDeviceOnline(t *testing.T) {
 		t.Fatal(err)
 	}
 	damaged.Load(file)
-	if len(foreign.devices)+len(damaged.devices) != 0 {
+	if len(foreign.devices.heads)+len(damaged.devices.heads) != 0 {
 		t.Error("the file of another cluster, or a damaged one, was loaded")
 	}
 }
