@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -78,8 +79,8 @@ type call struct {
 	result chan error
 }
 
-func (c *call) Run()             { c.result <- c.run() }
-func (c *call) Refuse(err error) { c.result <- err }
+func (c *call) Run(*transport.Batch)                 { c.result <- c.run() }
+func (c *call) Refuse(_ *transport.Batch, err error) { c.result <- err }
 
 // runScheduled subjects an HTTPS request to the same overload control as a router's.
 func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, device *wirev1.Device,
@@ -93,8 +94,8 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, de
 	}}
 	arrivedAt, identity := clock.ReadProcessClock(), device.GetIdentityId()
 	source, rule := &g.httpsSources[identity%httpsLaneCount], handlings[kind]
-	if err := source.budgets.admit(identity, rule.budget, clock.ReadProcessClock()); err != nil {
-		task.Refuse(err)
+	if err := source.budgets.admit(identity, rule.budget, arrivedAt); err != nil {
+		task.Refuse(nil, err)
 	} else {
 		g.scheduler.Submit(&source.lane, schedule.Request{Task: task, Class: rule.class, Identity: identity / httpsLaneCount, ArrivedAt: arrivedAt})
 	}

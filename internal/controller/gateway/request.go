@@ -31,7 +31,7 @@ type request struct {
 	service  string
 	token    string
 	minIndex uint64
-	// batch is the reader's while the request runs on its goroutine, and otherwise nil.
+	// batch belongs to the reader or worker that runs the request. It is nil on any other goroutine.
 	batch   *transport.Batch
 	message wirev1.RouterMessage
 }
@@ -117,7 +117,7 @@ func (r *request) submit(size int) {
 	}
 	if rule.budget != noBudget {
 		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, r.arrivedAt); err != nil {
-			r.Refuse(err)
+			r.Refuse(r.batch, err)
 			return
 		}
 	}
@@ -126,25 +126,28 @@ func (r *request) submit(size int) {
 		lane = &c.reportLane
 	}
 	if rule.isCheap && size <= maxInlineSize && scheduler.AdmitInline(lane, r.arrivedAt) {
-		r.Run()
+		r.Run(r.batch)
 		return
 	}
 	if rule.isRequired {
 		r.batch.Flush()
 		scheduler.WaitForRoom(lane)
 	}
-	r.batch = nil
 	scheduler.Submit(lane, schedule.Request{
 		Task: r, Class: rule.class, Required: rule.isRequired, Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
 	})
 }
 
 // Refuse implements schedule.Task.
-func (r *request) Refuse(err error) { r.finish(nil, nil, err) }
+func (r *request) Refuse(batch *transport.Batch, err error) {
+	r.batch = batch
+	r.finish(nil, nil, err)
+}
 
 // Run implements schedule.Task. A controller that is behind may allow a request, but it repeats
 // a denial once it has caught up, or answers STALE_REPLICA.
-func (r *request) Run() {
+func (r *request) Run(batch *transport.Batch) {
+	r.batch = batch
 	g := r.conn.gateway
 	state := g.authority.ReadState()
 	reply, err := r.decide(&state)

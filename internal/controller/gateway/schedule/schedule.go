@@ -15,6 +15,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
 // Class is a kind of request with a guaranteed share of the workers.
@@ -67,10 +68,11 @@ const (
 )
 
 // Task is one request. Exactly one of its methods is called, unless the Scheduler closes first.
+// The caller flushes batch, which may be nil, so that the replies of one turn share a write.
 type Task interface {
-	Run()
+	Run(batch *transport.Batch)
 	// Refuse reports an OVERLOADED error.
-	Refuse(err error)
+	Refuse(batch *transport.Batch, err error)
 }
 
 // Request is a Task and what scheduling it depends on.
@@ -181,7 +183,7 @@ func (s *Scheduler) QueuedCount() int {
 // Submit queues request on lane, or refuses it at once.
 func (s *Scheduler) Submit(lane *Lane, request Request) {
 	if reason := s.enqueue(lane, request); reason != "" {
-		request.Task.Refuse(NewOverloadError(reason))
+		request.Task.Refuse(nil, NewOverloadError(reason))
 	}
 }
 
@@ -254,6 +256,7 @@ type turn struct {
 	class             Class
 	startedAt         clock.Instant
 	accepted, expired []Task
+	batch             transport.Batch
 }
 
 // runWorker never yields between turns. It would queue behind the readers of
@@ -270,11 +273,12 @@ func (s *Scheduler) runTurn(current *turn) bool {
 		return false
 	}
 	for _, task := range current.expired {
-		task.Refuse(NewOverloadError("the request timed out in the queue"))
+		task.Refuse(&current.batch, NewOverloadError("the request timed out in the queue"))
 	}
 	for _, task := range current.accepted {
-		task.Run()
+		task.Run(&current.batch)
 	}
+	current.batch.Flush()
 	current.lane.unfinishedCount.Add(-int32(len(current.expired) + len(current.accepted)))
 	clear(current.expired)
 	clear(current.accepted)
@@ -316,7 +320,11 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 	if lane.isFull() {
 		s.laneDrained.Broadcast()
 	}
-	*next = turn{lane: lane, class: lane.requests.peek().Class, startedAt: now, accepted: next.accepted[:0], expired: next.expired[:0]}
+	next.lane = lane
+	next.class = lane.requests.peek().Class
+	next.startedAt = now
+	next.accepted = next.accepted[:0]
+	next.expired = next.expired[:0]
 	if next.class.isBulk() {
 		s.idleBulkCount--
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/transport"
 )
 
 type testTask struct {
@@ -14,8 +15,8 @@ type testTask struct {
 	refuse func(error)
 }
 
-func (t testTask) Run()             { t.run() }
-func (t testTask) Refuse(err error) { t.refuse(err) }
+func (t testTask) Run(*transport.Batch)                 { t.run() }
+func (t testTask) Refuse(_ *transport.Batch, err error) { t.refuse(err) }
 
 // source counts the outcomes of one lane's or one identity's requests.
 type source struct {
