@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/device"
 	"github.com/wirrin-logistics/holdfast/internal/transport"
@@ -47,6 +48,14 @@ type Login = device.Login
 // refreshes included. Dials may wait for it, so it must not block.
 func WithLoginObserver(observer func(Login)) Option {
 	return func(o *device.Options) { o.OnLogin = observer }
+}
+
+// WithIngressCheck pings the ingress after interval of silence, while the client has a connection and another
+// router. A host's first message after a silent failure of the ingress then waits about interval plus 200 ms,
+// and not up to 12 s. It is off by default, because each ping costs two packets: see journal/ingress-failures.md.
+// Use it where hosts send urgent messages on idle connections. An interval below 100 ms counts as that, and 0 is off.
+func WithIngressCheck(interval time.Duration) Option {
+	return func(o *device.Options) { o.IngressCheckInterval = interval }
 }
 
 // WithMemoryLimit bounds the buffers of all connections together, in bytes. The default is 256 MiB.

@@ -41,6 +41,8 @@ type Options struct {
 	OnLogin       func(Login)
 	// MemoryLimit is as in endpoint.Config.
 	MemoryLimit int64
+	// IngressCheckInterval is as in Config.
+	IngressCheckInterval time.Duration
 }
 
 // Client runs a Machine on real sockets and in real time. While idle it has one
@@ -66,7 +68,7 @@ func NewClient(credentials *pki.Credentials, options Options) *Client {
 	_, _ = crand.Read(seed[:])
 	config := Config{
 		Credentials: credentials, Routers: options.Routers, NeedsIDToken: options.IDTokenSource != nil, IsSaved: options.IdentityFile != "",
-		Clock: clock.System{}, Timers: c.driver.Timers(), Logger: options.Logger,
+		Clock: clock.System{}, Timers: c.driver.Timers(), Logger: options.Logger, IngressCheckInterval: options.IngressCheckInterval,
 		Random:   rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
 		Endpoint: endpoint.Config{MemoryLimit: options.MemoryLimit, Offload: c.driver.Offload},
 	}

@@ -61,6 +61,7 @@ func (a *Attachment) recordReceipt(now, receivedAt clock.Instant) {
 	}
 	a.detector.Receive(receivedAt)
 	a.isAwaited = false
+	a.machine.config.Timers.ScheduleBy(&a.timer, a.computeCheckDeadline())
 	if a.isSuspect {
 		a.isSuspect = false
 		a.healthyAt = now
@@ -75,14 +76,29 @@ func (a *Attachment) computePingDeadline() clock.Instant {
 	return a.pingedAt.Add(a.announced.keepalive + protocol.KeepaliveGrace/3)
 }
 
+// computeCheckDeadline returns when the router's silence exceeds Config.IngressCheckInterval, or clock.Never.
+func (a *Attachment) computeCheckDeadline() clock.Instant {
+	m := a.machine
+	if m.config.IngressCheckInterval <= 0 || a.isAwaited || a.channels.Len() == 0 || len(m.selection.routers) < 2 {
+		return clock.Never
+	}
+	return a.detector.ReceivedAt().Add(min(max(m.config.IngressCheckInterval, probeMargin), protocol.DeviceKeepalive))
+}
+
+func (a *Attachment) computeDeadline() clock.Instant {
+	return min(a.detector.Deadline(), a.computePingDeadline(), a.computeCheckDeadline())
+}
+
 func (a *Attachment) scheduleTimer() {
-	deadline := min(a.detector.Deadline(), a.computePingDeadline())
-	a.machine.config.Timers.ScheduleBy(&a.timer, deadline)
+	a.machine.config.Timers.ScheduleBy(&a.timer, a.computeDeadline())
 }
 
 func (a *Attachment) handleTimer(now clock.Instant) {
 	m := a.machine
 	a.recordReceipt(now, a.conn.LastReceived())
+	if now >= a.computeCheckDeadline() {
+		a.expect(now)
+	}
 	if a.requests.Len() > 0 {
 		a.isAwaited = true
 		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(connectStagger)))
@@ -102,7 +118,7 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 		m.invalidate(now)
 	}
 	a.expireRequests(now)
-	deadline := min(a.detector.Deadline(), a.computePingDeadline())
+	deadline := a.computeDeadline()
 	if a.requests.Len() > 0 {
 		deadline = min(deadline, now.Add(connectStagger))
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	// IsSaved says that Credentials came from a file, whose addresses may be old.
 	IsSaved bool
 
+	// IngressCheckInterval, if positive, is the longest silence of a router with streams that causes no ping.
+	IngressCheckInterval time.Duration
 	// Clock counts suspend. Timers, and every parameter named now, use the process clock.
 	Clock  clock.Clock
 	Timers *clock.Queue

@@ -21,6 +21,8 @@ type device struct {
 	credentials *pki.Credentials
 	// routerNames is in order of preference.
 	routerNames []string
+	// ingressCheckInterval is as in device.Config.
+	ingressCheckInterval time.Duration
 	// service is the one that it hosts, or "" for a client.
 	service  string
 	machine  *dialmachine.Machine
@@ -66,6 +68,7 @@ func (w *world) addDevice(service string, routerIDs ...int) *device {
 func (d *device) startMachine(now clock.Instant) {
 	d.machine = dialmachine.NewMachine(dialmachine.Config{
 		Credentials: d.credentials, Routers: d.routerNames, Clock: d, Timers: d.timers, Random: d.newRandom(), Logger: d.newLogger(),
+		IngressCheckInterval: d.ingressCheckInterval,
 	}, d)
 	d.listener = nil
 	d.listenerCount = 0

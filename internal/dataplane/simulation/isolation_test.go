@@ -144,3 +144,14 @@ func TestEarlyDataAvoidsHostThatDiedWithIngress(t *testing.T) {
 	}
 	s.expectRequest(400 * time.Millisecond)
 }
+
+func TestIngressCheckBoundsHostsFirstMessage(t *testing.T) {
+	const interval = 300 * time.Millisecond
+	for idleTime := 5 * time.Second; idleTime < 5*time.Second+interval; idleTime += interval / 6 {
+		s := newScript(t, func(s *script) { s.client.ingressCheckInterval = interval })
+		opened := s.openStream(idlePattern)
+		s.runFor(idleTime)
+		s.findRouter(1).crash(stateSilent)
+		t.Logf("idle_time=%s: delay=%s", idleTime, s.expectDelivery(opened.hosts[0], interval+200*time.Millisecond))
+	}
+}
