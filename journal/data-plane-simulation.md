@@ -25,7 +25,7 @@ Ten checkers run in all of them. They judge by the run's own record of policy an
   the product for a test. Large runs use several processes instead.
 - **A seed costs 53 to 70 ms** for about 21,000 steps and 95 s. The guess was that public-key work would dominate. It is under half, with a beacon signed only every 30 s; heartbeats and statuses are most of the rest.
 - **The race detector** made a seed take 570 ms, and has nothing to find on one goroutine. `make test` runs 300 seeds without it.
-- **Not simulated:** the transport's scheduler and bandwidth, the gateway's goroutines, consensus and forced recovery, staff sessions, datagrams and services that a router hosts.
+- **Not simulated:** the transport's scheduler and bandwidth, the gateway's goroutines, consensus, staff sessions, datagrams and services that a router hosts.
 
 ## Bugs found
 

@@ -55,7 +55,7 @@ So whether a run passes depends on the busiest hosting processes and the machine
 
 - 2,334 connects that started in the 8 s after the recovery failed, most with `OUTCOME_UNKNOWN`, and connects to all services were slow for 25 s. Every router reconnected, revalidated
   everything it held and had its hosts bind again, and about 1,900 binds were refused with `OVERLOADED`. My guess is that egresses then held opens whose index predates the recovery
-  until a controller had checked them, behind that queue. It is not confirmed, and not fixed.
+  until a controller had checked them, behind that queue. [That was confirmed, and fixed](recovery-revalidation.md).
 - At 38 s and 154 s a few services stalled for up to 8 s. They seem to share one machine. The cause was not traced.
 
 `hot-service.yaml`, seed 76, on four 8-core machines: no connect failed, but streams stalled for up to 3 s after the silent router, and the generator's lag of 14 ms voids the run.
