@@ -85,6 +85,8 @@ type Attachment struct {
 	hasPassedTrial bool
 	// tokenSerial is the session.serial of the token that the router holds.
 	tokenSerial uint32
+	// confirmedBy is when a controller must have confirmed that token, if the router still has one then. It is 0 until a move needs it.
+	confirmedBy clock.Instant
 
 	lastRequestID, lastChannel uint64
 	requests                   ordered.Map[uint64, *request]
@@ -237,6 +239,9 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 	a.isIsolated = welcome.GetIsIsolated()
 	a.hasController = welcome.GetHasController()
 	a.needsController = a.needsController && !a.hasController
+	if !a.hasController {
+		a.confirmedBy = 0
+	}
 	if welcome.GetBeacon() != nil {
 		a.beacon = welcome.Beacon
 		a.beaconAt = m.config.Clock.Now()

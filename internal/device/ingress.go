@@ -159,6 +159,8 @@ func (m *Machine) selectIngress(now clock.Instant) *Attachment {
 		// A busy line delays both routers, so the other must answer while this one does not.
 		best.expect(now)
 		return nil
+	case !current.isSuspect && !current.isForwarding(now) && !m.awaitConfirmation(now, best):
+		return nil
 	}
 	return best
 }
@@ -166,19 +168,35 @@ func (m *Machine) selectIngress(now clock.Instant) *Attachment {
 // runTrial reports whether a has offered a listener of the last service that the device has
 // reached. A router that has just started may lack links. After maxRetryDelay the service is blamed.
 func (m *Machine) runTrial(now clock.Instant, a *Attachment) (hasPassed bool) {
-	service := m.selection.trialService
-	if a.hasPassedTrial || service == "" || !m.hasToken() || m.hasReached(now, a.healthyAt.Add(maxRetryDelay)) {
+	if a.hasPassedTrial || m.selection.trialService == "" || !m.hasToken() || m.hasReached(now, a.healthyAt.Add(maxRetryDelay)) {
 		return true
 	}
-	if !a.trial.isDue(m, now, false) {
-		return false
+	m.sendTrial(now, a)
+	return false
+}
+
+// awaitConfirmation reports whether a has confirmed the session. If the whole site is cut off, it may
+// not know that yet, and the device would give up the only ingress that serves it without a controller.
+func (m *Machine) awaitConfirmation(now clock.Instant, a *Attachment) (isConfirmed bool) {
+	a.presentToken()
+	a.confirmedBy = cmp.Or(a.confirmedBy, now.Add(settleTime))
+	if a.hasPassedTrial || !m.hasToken() || m.hasReached(now, a.confirmedBy) {
+		return true
+	}
+	m.sendTrial(now, a)
+	return false
+}
+
+func (m *Machine) sendTrial(now clock.Instant, a *Attachment) {
+	service := m.selection.trialService
+	if service == "" || !a.trial.isDue(m, now, false) {
+		return
 	}
 	a.trial.isPending = true
 	m.sendResolve(now, a, &wirev1.Resolve{Service: service}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 		a.hasPassedTrial = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool { return listener.Weight > 0 })
 		a.trial.finish(m, now, cmp.Or[error](err, apierror.NoPath))
 	})
-	return false
 }
 
 // selectFirstIngress waits for a better router that is about to be ready, and accepts an unhealthy one last.
@@ -232,7 +250,8 @@ func (m *Machine) adoptIngress(now clock.Instant, next *Attachment) {
 func (m *Machine) closeIfUnused(now clock.Instant, a *Attachment) {
 	switch {
 	case a.state != stateReady:
-	case a.isInUse() || a.usedAt == now:
+	// An isolated router announces its return, which costs less than connecting again.
+	case a.isInUse() || a.usedAt == now || a.isIsolated && m.selection.findHealthy(now) == nil:
 		a.usedAt = now
 	case !m.hasReached(now, a.usedAt.Add(lingerTime)):
 	case a.isHealthy(now) || !slices.Contains(m.selection.routers, a.router):

@@ -155,3 +155,24 @@ func TestIngressCheckBoundsHostsFirstMessage(t *testing.T) {
 		t.Logf("idle_time=%s: delay=%s", idleTime, s.expectDelivery(opened.hosts[0], interval+200*time.Millisecond))
 	}
 }
+
+// The first router finds its links dead while the second still believes in its controllers, and can confirm no session.
+func TestClientKeepsConfirmedSessionAtCutOffSite(t *testing.T) {
+	for delay := time.Duration(0); delay < protocol.HeartbeatInterval; delay += 100 * time.Millisecond {
+		s := newScript(t, func(s *script) { s.addDevice("beta", 1, 2) })
+		s.expectRequest(time.Second)
+		s.runFor(2*time.Second + delay)
+		s.cutSite()
+		s.client.dial("alpha", requestPattern)
+		s.runFor(20 * time.Second)
+		before := s.countWork()
+		for range 4 {
+			s.client.dial("alpha", requestPattern)
+			s.runFor(15 * time.Second)
+			s.expectSiteRequest(20 * time.Millisecond)
+		}
+		if count := s.countWork().connections - before.connections; count > 0 {
+			t.Errorf("delay=%s: the devices opened %d connections during the outage, expected none", delay, count)
+		}
+	}
+}
