@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
@@ -94,6 +95,8 @@ type Attachment struct {
 	channels                   ordered.Map[uint64, *Channel]
 	// bindingCount counts the bindings that keep the connection open.
 	bindingCount int
+	// blockedBindings holds the bindings whose bind waits for the window of requests.
+	blockedBindings fifo.Queue[*binding]
 }
 
 type pingSettings struct {
@@ -201,7 +204,7 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 	case *wirev1.EdgeMessage_Rebind:
 		if bound := m.findBinding(a, ids.Binding(body.Rebind.GetBinding())); bound != nil {
 			bound.refreshAt = now
-			m.invalidate(now)
+			bound.listener.invalidate(now)
 		}
 	case *wirev1.EdgeMessage_LostRouters:
 		m.endpoint.HandleLostRouters(now, body.LostRouters)

@@ -22,6 +22,8 @@ type binding struct {
 	// offers no terminator, and only carries the streams that it has.
 	isBound, isWithdrawn bool
 	retry                retry
+	// isBlocked says that the binding is in attachment.blockedBindings.
+	isBlocked bool
 	// isBindOvertaken says that an Unbind has followed the unanswered bind, whose reply then proves nothing.
 	isBindOvertaken bool
 	// refreshAt is when a binding that works is repeated. tokenSerial numbers the token that it carried.
@@ -42,10 +44,18 @@ func (l *Listener) maintainBinding(now clock.Instant, a *Attachment, b *binding)
 		a.bindingCount++
 	}
 	hasNewToken := m.selectStaffToken() != "" && b.tokenSerial != m.session.serial
-	isDue := !b.isBound || hasNewToken || m.hasReached(now, b.refreshAt)
-	isForeground := !b.isBound && (l.started != nil || !isDenial(b.retry.err))
-	if isDue && a.requests.Len() < maxRequestCount && b.retry.isDue(m, now, isForeground) {
+	isDue := !b.isBound || hasNewToken || l.hasReached(now, b.refreshAt)
+	retryAt := b.retry.backgroundAt
+	if isForeground := !b.isBound && (l.started != nil || !isDenial(b.retry.err)); isForeground {
+		retryAt = b.retry.foregroundAt
+	}
+	switch {
+	case !isDue || b.retry.isPending || !l.hasReached(now, retryAt):
+	case a.requests.Len() < maxRequestCount:
 		b.sendBind(now)
+	case !b.isBlocked:
+		b.isBlocked = true
+		a.blockedBindings.Push(b)
 	}
 	return b
 }
@@ -63,6 +73,7 @@ func (b *binding) sendBind(now clock.Instant) {
 	b.isBindOvertaken = false
 	b.refreshAt = now.Add(m.drawDuration(protocol.KeySetRefreshInterval, 0.5, 1))
 	a.sendRequest(now, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Bind{Bind: bind}}, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+		l.invalidate(now)
 		isCurrent := l.findBinding(a) == b
 		isNeeded := isCurrent && !b.isWithdrawn
 		if isNeeded && !b.isBindOvertaken {
@@ -149,7 +160,7 @@ func (b *binding) handleUnbound(now clock.Instant, message *apiv1.Error) {
 	l.err = err
 	b.isBound = false
 	b.retry.postpone(m, now, err)
-	m.invalidate(now)
+	l.invalidate(now)
 	if !isDenial(err) || apierror.HasReason(err, apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN) {
 		return
 	}

@@ -49,6 +49,9 @@ type Listener struct {
 	// isDraining is set by Close, at closedAt.
 	isDraining bool
 	closedAt   clock.Instant
+	// isChanged says that the listener awaits reconcile. timer sets it at the listener's next deadline.
+	isChanged bool
+	timer     clock.Timer
 }
 
 // Listen calls done once the service is bound through at least one router.
@@ -75,9 +78,10 @@ func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Li
 		// A host needs several routers, so it tries a forbidden one again sooner than a client does.
 		r.forbidden.backgroundAt = min(r.forbidden.backgroundAt, now.Add(lingerTime))
 	}
-	m.listeners.Set(l, l)
+	l.timer.Fire = l.invalidate
+	m.listeners.add(l)
 	m.start(now)
-	m.invalidate(now)
+	l.invalidate(now)
 	m.finishInput(now)
 	return func(now clock.Instant, cause error) {
 		if l.started != nil {
@@ -98,10 +102,6 @@ func (l *Listener) createEndpoint() error {
 	l.id = created.Binding()
 	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.id, created.HandshakeKey())
 	return nil
-}
-
-func (m *Machine) isAnyListenerStarting() bool {
-	return slices.ContainsFunc(m.listeners.Values(), func(l *Listener) bool { return l.started != nil })
 }
 
 func (m *Machine) findBinding(a *Attachment, id ids.Binding) *binding {
@@ -140,14 +140,19 @@ func (l *Listener) Destinations() (addresses, ports []string) { return l.address
 
 func (b *binding) isOffered() bool { return b.isBound && !b.isWithdrawn }
 
+// reconcile may read only the listener's own state, and what listenerInputs and attachmentInputs describe.
 func (l *Listener) reconcile(now clock.Instant) {
 	m := l.machine
+	if !m.listeners.Has(l) {
+		return
+	}
+	m.config.Timers.Cancel(&l.timer)
 	awaitsLogin := m.config.NeedsIDToken && !m.hasToken() && m.session.retry.err == nil
 	if m.config.NeedsIDToken && !m.hasToken() && isDenial(m.session.retry.err) {
 		l.failStart(now, m.session.retry.err)
 	}
 	// An open that is on its way gets a refusal that lets its early data go to another listener.
-	if l.isDraining && l.endpoint.StreamCount() == 0 && m.hasReached(now, l.closedAt.Add(settleTime)) {
+	if l.isDraining && l.endpoint.StreamCount() == 0 && l.hasReached(now, l.closedAt.Add(settleTime)) {
 		l.finish(now, ErrClosed)
 	}
 	if m.listeners.Has(l) && !awaitsLogin && m.endpoint.Trust().IsValid() {
@@ -189,7 +194,7 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 		}
 	}
 	isComplete := healthyCount >= l.options.RouterCount || expectedCount+m.selection.expectedCount == 0
-	if l.started != nil && l.firstBoundAt != 0 && (isComplete || m.hasReached(now, l.firstBoundAt.Add(2*connectStagger))) {
+	if l.started != nil && l.firstBoundAt != 0 && (isComplete || l.hasReached(now, l.firstBoundAt.Add(2*connectStagger))) {
 		l.reportStart(l, nil)
 	}
 }
@@ -197,6 +202,7 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 func (l *Listener) removeBinding(now clock.Instant, a *Attachment) {
 	l.bindings = slices.DeleteFunc(l.bindings, func(b *binding) bool { return b.attachment == a })
 	l.updateRouters(now)
+	l.markChanged()
 }
 
 // updateRouters tells the endpoint which routers carry frames. Silent ones are left out while another answers.
@@ -217,6 +223,7 @@ func (l *Listener) updateRouters(now clock.Instant) {
 func (l *Listener) reportStart(result *Listener, err error) {
 	if done := l.started; done != nil {
 		l.started = nil
+		l.machine.listeners.startingCount--
 		done(result, err)
 	}
 }
@@ -256,7 +263,8 @@ func (l *Listener) finish(now clock.Instant, cause error) {
 	if !m.listeners.Has(l) {
 		return
 	}
-	m.listeners.Delete(l)
+	m.listeners.remove(l)
+	m.config.Timers.Cancel(&l.timer)
 	l.closeEndpoint(now, cause)
 	l.reportStart(nil, cause)
 	if l.options.OnFinish != nil {
@@ -293,4 +301,4 @@ func (l *Listener) HandleStreamEnd(_ clock.Instant, stream *endpoint.Stream) {
 }
 
 // HandleDrained implements endpoint.ListenerOutput.
-func (l *Listener) HandleDrained(now clock.Instant) { l.machine.invalidate(now) }
+func (l *Listener) HandleDrained(now clock.Instant) { l.invalidate(now) }

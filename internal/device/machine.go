@@ -105,7 +105,7 @@ type Machine struct {
 	// remotes with streams that need a circuit through the ingress.
 	activeTargets ordered.Map[string, *target]
 	movingRemotes ordered.Map[*remote, *remote]
-	listeners     ordered.Map[*Listener, *Listener]
+	listeners     listenerSet
 	// closeErrors grows only while isShuttingDown.
 	isShuttingDown bool
 	closeErrors    []error
@@ -185,9 +185,7 @@ func (m *Machine) reconcile(now clock.Instant) {
 	for _, active := range m.activeTargets.CloneValues() {
 		m.reconcileTarget(now, active)
 	}
-	for _, listener := range m.listeners.CloneValues() {
-		listener.reconcile(now)
-	}
+	m.reconcileListeners(now)
 	m.reconcileView(now)
 	m.reconcileDirectory(now)
 	m.reconcileRenewal(now)
@@ -195,7 +193,7 @@ func (m *Machine) reconcile(now clock.Instant) {
 
 // hasWaitingCall reports whether an application waits for something that needs a router.
 func (m *Machine) hasWaitingCall() bool {
-	return m.needsSessionNow() || len(m.selection.roams) > 0 || m.isAnyListenerStarting()
+	return m.needsSessionNow() || len(m.selection.roams) > 0 || m.listeners.startingCount > 0
 }
 
 // failCalls ends the operations for which err is final.

@@ -162,8 +162,8 @@ func (m *Machine) retryForbiddenRouters(now clock.Instant) {
 // countNeededRouters returns how many healthy attachments the device should have.
 func (m *Machine) countNeededRouters() int {
 	count := 1
-	for _, listener := range m.listeners.Values() {
-		count = max(count, listener.options.RouterCount)
+	for routerCount := range m.listeners.routerCounts {
+		count = max(count, routerCount)
 	}
 	return count
 }

@@ -133,7 +133,7 @@ func (m *Machine) reconcileSession(now clock.Instant) {
 
 func (m *Machine) isLoginDue(now clock.Instant, hasToken bool) bool {
 	s := &m.session
-	isStaffHostStarting := m.config.NeedsIDToken && m.isAnyListenerStarting()
+	isStaffHostStarting := m.config.NeedsIDToken && m.listeners.startingCount > 0
 	if !hasToken && (m.needsSessionNow() || isStaffHostStarting) {
 		return s.retry.isDue(m, now, true)
 	}
