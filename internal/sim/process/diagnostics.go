@@ -40,9 +40,11 @@ func newLogger(output io.Writer, clock *RunClock, verbose bool) *slog.Logger {
 	return slog.New(sampledHandler{slog.NewTextHandler(output, options), rate.NewLimiter(logRatePerSecond, logBurst)})
 }
 
-// Handle reserves half of the burst for warnings and errors.
+// Handle reserves half of the burst for warnings and errors, and a quarter for errors.
 func (h sampledHandler) Handle(ctx context.Context, record slog.Record) error {
-	if record.Level < slog.LevelWarn && h.limiter.Tokens() < logBurst/2 || !h.limiter.Allow() {
+	tokenCount := h.limiter.Tokens()
+	isReserved := record.Level < slog.LevelWarn && tokenCount < logBurst/2 || record.Level < slog.LevelError && tokenCount < logBurst/4
+	if isReserved || !h.limiter.Allow() {
 		return nil
 	}
 	return h.Handler.Handle(ctx, record)

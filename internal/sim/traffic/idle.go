@@ -173,7 +173,7 @@ func (d *Devices) finishStream(circuit idleCircuit, record history.Stream, err e
 	record.Ineligible = !circuit.isEligible(record.Start, record.End)
 	history.Append(child.Recorder, record)
 	if err != nil && !record.Ineligible && source.Kind != plan.Revoked {
-		child.Logger.Warn("stream lost", "stream", record.ID, "identity", record.Identity, "path", record.Path, "error", err)
+		child.Logger.Error("stream lost", "stream", record.ID, "identity", record.Identity, "path", record.Path, "error", err)
 	}
 }
 
