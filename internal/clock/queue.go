@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"container/heap"
 	"math"
 	"time"
 )
@@ -24,7 +23,7 @@ func (t *Timer) IsScheduled() bool { return t.position != 0 }
 // timers fire depends only on the calls made. The zero value is ready to use.
 // It is not safe for concurrent use.
 type Queue struct {
-	timers timerHeap
+	timers []heapEntry
 	// MeasureGrace returns for how long an answer may be late because the
 	// process that advances the queue is short of CPU. It is nil in simulated time.
 	MeasureGrace func() time.Duration
@@ -46,11 +45,10 @@ func (q *Queue) Schedule(timer *Timer, deadline Instant) {
 	case deadline == Never:
 		q.Cancel(timer)
 	case timer.IsScheduled():
-		q.timers[timer.position-1].deadline = deadline
-		heap.Fix(&q.timers, timer.position-1)
+		q.settle(timer.position-1, heapEntry{deadline, timer})
 	default:
-		heap.Push(&q.timers, timer)
-		q.Schedule(timer, deadline)
+		q.timers = append(q.timers, heapEntry{})
+		q.settle(len(q.timers)-1, heapEntry{deadline, timer})
 	}
 }
 
@@ -63,9 +61,17 @@ func (q *Queue) ScheduleBy(timer *Timer, deadline Instant) {
 
 // Cancel removes timer if it is scheduled.
 func (q *Queue) Cancel(timer *Timer) {
-	if timer.IsScheduled() {
-		heap.Remove(&q.timers, timer.position-1)
+	if !timer.IsScheduled() {
+		return
 	}
+	lastIndex := len(q.timers) - 1
+	last := q.timers[lastIndex]
+	q.timers[lastIndex] = heapEntry{}
+	q.timers = q.timers[:lastIndex]
+	if last.timer != timer {
+		q.settle(timer.position-1, last)
+	}
+	timer.position = 0
 }
 
 // Deadline returns the earliest deadline, or Never.
@@ -86,7 +92,7 @@ func (q *Queue) Advance(now Instant) {
 // FireNext fires the earliest timer, whose deadline must be at most now.
 func (q *Queue) FireNext(now Instant) {
 	timer := q.timers[0].timer
-	heap.Pop(&q.timers)
+	q.Cancel(timer)
 	timer.Fire(now)
 }
 
@@ -96,29 +102,34 @@ type heapEntry struct {
 	timer    *Timer
 }
 
-type timerHeap []heapEntry
+// heapArity is the number of children of an entry. They share a cache line, and each level
+// costs a write to a Timer that is not in the cache, so container/heap's two are too few.
+const heapArity = 4
 
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(a, b int) bool { return h[a].deadline < h[b].deadline }
-
-func (h timerHeap) Swap(a, b int) {
-	h[a], h[b] = h[b], h[a]
-	h[a].timer.position = a + 1
-	h[b].timer.position = b + 1
+// settle stores entry at index, which is vacant, or as far above or below it as the order requires.
+func (q *Queue) settle(index int, entry heapEntry) {
+	for index > 0 && entry.deadline < q.timers[(index-1)/heapArity].deadline {
+		parent := (index - 1) / heapArity
+		q.store(index, q.timers[parent])
+		index = parent
+	}
+	for first := index*heapArity + 1; first < len(q.timers); first = index*heapArity + 1 {
+		earliest := first
+		for child := first + 1; child < min(first+heapArity, len(q.timers)); child++ {
+			if q.timers[child].deadline < q.timers[earliest].deadline {
+				earliest = child
+			}
+		}
+		if entry.deadline <= q.timers[earliest].deadline {
+			break
+		}
+		q.store(index, q.timers[earliest])
+		index = earliest
+	}
+	q.store(index, entry)
 }
 
-// Push adds a *Timer whose deadline is Never.
-func (h *timerHeap) Push(value any) {
-	timer := value.(*Timer)
-	*h = append(*h, heapEntry{Never, timer})
-	timer.position = len(*h)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	timer := (*h)[last].timer
-	(*h)[last] = heapEntry{}
-	*h = (*h)[:last]
-	timer.position = 0
-	return timer
+func (q *Queue) store(index int, entry heapEntry) {
+	q.timers[index] = entry
+	entry.timer.position = index + 1
 }

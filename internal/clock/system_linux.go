@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,8 +13,9 @@ import (
 // Now returns CLOCK_BOOTTIME.
 func (System) Now() Instant {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
-		panic("clock_gettime(CLOCK_BOOTTIME): " + err.Error())
+	// The call is raw, because an ordinary one wakes the runtime's monitor thread.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
+		panic("clock_gettime(CLOCK_BOOTTIME): " + errno.Error())
 	}
 	return Instant(reading.Nano())
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
 	"os"
 )
@@ -10,8 +11,13 @@ var errNoInput = os.ErrDeadlineExceeded
 
 // Serve calls handleFrame for each frame, until it or the connection fails. It then closes the connection
 // and calls handleEnd with that error. The calls do not overlap, may use ReaderBatch, and follow the rules
-// of an eventloop.Task. A payload is valid during its call. Serve does not block, and is called once.
+// of an eventloop.Task. A payload is valid during its call. Serve does not block, and is called once,
+// after the last use of the peer's certificates.
 func (c *Conn) Serve(handleFrame func(Frame) error, handleEnd func(error)) {
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		// This slice is the connection's own. Its certificates would be a quarter of an idle connection's objects.
+		clear(secured.ConnectionState().PeerCertificates)
+	}
 	hasEnded := false
 	readFrames := func() {
 		var err error
