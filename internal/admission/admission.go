@@ -6,19 +6,21 @@
 package admission
 
 import (
-	"container/list"
 	"context"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 )
 
 const (
 	// creditPerProcessor is the number of callers that one round admits, for each processor.
 	creditPerProcessor = 4
+	// maxRankDelay bounds how much earlier a caller must come to rank with one that has a shorter timeout.
+	maxRankDelay = 10 * time.Second
 	// graceRounds covers an exchange in which every hop is as late as this process.
 	graceRounds = 16
 	// recentRounds applies to the last or the present round alone, because the mean takes many rounds to rise.
@@ -41,8 +43,8 @@ type gate struct {
 	mutex sync.Mutex
 	// admittedCount counts the callers since the last round.
 	admittedCount int
-	// waiters holds a chan struct{} for each waiting caller, oldest first.
-	waiters list.List
+	// waiters holds a timer for each waiting caller, whose deadline is its rank and which admits it.
+	waiters clock.Queue
 	// isRunning says that a round is in progress, since startedAt.
 	isRunning bool
 	startedAt time.Time
@@ -57,19 +59,28 @@ var processGate = gate{roundCredit: creditPerProcessor * runtime.GOMAXPROCS(0), 
 // awaitRound takes the paths of received data: the event loop for frames, and Go's poller and run queue for the rest.
 func awaitRound() {
 	served := make(chan struct{})
-	eventloop.NewTask(func() { close(served) }).Schedule()
+	eventloop.NewTask(eventloop.Normal, func() { close(served) }).Schedule()
 	<-served
 	awaitRuntimeRound()
 }
 
-// Wait returns nil when the caller may start new work. Callers are admitted in
-// their order of arrival. It fails with OVERLOADED after timeout, or with the error of ctx.
-func Wait(ctx context.Context, timeout time.Duration) error { return processGate.wait(ctx, timeout) }
+// Wait returns nil when the caller may start new work. It fails with OVERLOADED after timeout, or with the error
+// of ctx. The caller whose timeout ends first is admitted first, so that all have the same chance in a standing queue.
+func Wait(ctx context.Context, timeout time.Duration) error {
+	return processGate.wait(ctx, timeout, min(timeout, maxRankDelay))
+}
+
+// WaitToContinue is Wait for the next step of work that this or another process has already admitted. It goes ahead of
+// new work. Otherwise an operation of several steps would rarely pass them all, and its earlier steps would be wasted.
+func WaitToContinue(ctx context.Context, timeout time.Duration) error {
+	return processGate.wait(ctx, timeout, -maxRankDelay)
+}
 
 // MeasureGrace returns for how long an answer may be late because of this process alone. It does not block.
 func MeasureGrace() time.Duration { return processGate.measureGrace() }
 
-func (g *gate) wait(ctx context.Context, timeout time.Duration) (err error) {
+// wait ranks the caller as if it came rankDelay later.
+func (g *gate) wait(ctx context.Context, timeout, rankDelay time.Duration) (err error) {
 	g.mutex.Lock()
 	if g.admittedCount < g.roundCredit {
 		if g.admittedCount++; g.admittedCount == g.roundCredit {
@@ -79,7 +90,8 @@ func (g *gate) wait(ctx context.Context, timeout time.Duration) (err error) {
 		return nil
 	}
 	admitted := make(chan struct{})
-	element := g.waiters.PushBack(admitted)
+	waiter := &clock.Timer{Fire: func(clock.Instant) { close(admitted) }}
+	g.waiters.Schedule(waiter, clock.ReadProcessClock().Add(rankDelay))
 	g.mutex.Unlock()
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
@@ -93,7 +105,7 @@ func (g *gate) wait(ctx context.Context, timeout time.Duration) (err error) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.waiters.Remove(element)
+	g.waiters.Cancel(waiter)
 	return err
 }
 
@@ -133,8 +145,8 @@ func (g *gate) runRounds() {
 		g.lastRound = g.measuredAt.Sub(g.startedAt)
 		g.meanRound += (min(g.lastRound, 4*g.meanRound+outlierMargin) - g.meanRound) / 4
 		g.startedAt = g.measuredAt
-		for g.admittedCount = 0; g.admittedCount < g.roundCredit && g.waiters.Len() > 0; g.admittedCount++ {
-			close(g.waiters.Remove(g.waiters.Front()).(chan struct{}))
+		for g.admittedCount = 0; g.admittedCount < g.roundCredit && g.waiters.Deadline() != clock.Never; g.admittedCount++ {
+			g.waiters.FireNext(clock.Never)
 		}
 		isRunning = g.admittedCount == g.roundCredit
 		g.isRunning = isRunning

@@ -27,14 +27,14 @@ func newTestGate(roundCredit int) *testGate {
 }
 
 // startCallers starts a caller for each of ids, in order.
-func (g *testGate) startCallers(ctx context.Context, ids ...int) {
+func (g *testGate) startCallers(ctx context.Context, rankDelay time.Duration, ids ...int) {
 	for _, id := range ids {
 		go func() {
-			if g.wait(ctx, time.Hour) == nil {
+			if g.wait(ctx, time.Hour, rankDelay) == nil {
 				g.admitted <- id
 			}
 		}()
-		synctest.Wait()
+		time.Sleep(time.Millisecond)
 	}
 }
 
@@ -56,35 +56,51 @@ func (g *testGate) expectAdmitted(t *testing.T, expected ...int) {
 func TestEachRoundAdmitsTheOldestCallers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTestGate(2)
-		g.startCallers(t.Context(), 1, 2, 3, 4, 5, 6)
+		g.startCallers(t.Context(), 0, 1, 2, 3, 4, 5, 6)
 		g.expectAdmitted(t, 1, 2)
 		g.endRound()
 		g.expectAdmitted(t, 3, 4)
-		g.startCallers(t.Context(), 7)
+		g.startCallers(t.Context(), 0, 7)
 		g.endRound()
 		g.expectAdmitted(t, 5, 6)
 		g.endRound()
 		g.expectAdmitted(t, 7)
-		g.startCallers(t.Context(), 8)
+		g.startCallers(t.Context(), 0, 8)
 		g.expectAdmitted(t, 8)
 		g.endRound()
+	})
+}
+
+func TestShortTimeoutIsNotStarvedByLongOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTestGate(1)
+		g.startCallers(t.Context(), 3*time.Second, 1, 2)
+		time.Sleep(time.Second)
+		g.startCallers(t.Context(), time.Second, 3)
+		g.startCallers(t.Context(), -maxRankDelay, 4)
+		time.Sleep(2 * time.Second)
+		g.startCallers(t.Context(), time.Second, 5)
+		for _, expected := range []int{1, 4, 3, 2, 5} {
+			g.expectAdmitted(t, expected)
+			g.endRound()
+		}
 	})
 }
 
 func TestCanceledAndExpiredCallersUseNoCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTestGate(1)
-		g.startCallers(t.Context(), 1)
+		g.startCallers(t.Context(), 0, 1)
 		g.expectAdmitted(t, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 1)
 		defer cancel()
-		if err := g.wait(ctx, time.Hour); !errors.Is(err, context.DeadlineExceeded) {
+		if err := g.wait(ctx, time.Hour, 0); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("error=%v, expected %v", err, context.DeadlineExceeded)
 		}
-		if err := g.wait(t.Context(), time.Second); !errors.Is(err, apierror.Overloaded) {
+		if err := g.wait(t.Context(), time.Second, 0); !errors.Is(err, apierror.Overloaded) {
 			t.Fatalf("error=%v, expected %v", err, apierror.Overloaded)
 		}
-		g.startCallers(t.Context(), 2)
+		g.startCallers(t.Context(), 0, 2)
 		g.endRound()
 		g.expectAdmitted(t, 2)
 		g.endRound()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/admission"
@@ -49,7 +50,7 @@ type Options struct {
 // timer, and on Linux no goroutine. It is safe for concurrent use.
 type Client struct {
 	options Options
-	// driver is the lock of machine and of observed.
+	// driver is the lock of machine, observed and hasLoggedIn.
 	driver  *endpoint.Driver
 	machine *Machine
 	saver   *pki.Saver
@@ -58,6 +59,9 @@ type Client struct {
 	cancel   context.CancelFunc
 	// observed is closed once OnLogin has returned for every login so far. It is nil before the first.
 	observed chan struct{}
+	// hasNewSession says that no operation has started since the first login, which was for the sake of that operation.
+	hasNewSession atomic.Bool
+	hasLoggedIn   bool
 }
 
 // NewClient returns a Client that connects on first use.
@@ -101,7 +105,11 @@ func (c *Client) Await(ctx context.Context, start func(now clock.Instant, machin
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := admission.Wait(ctx, computeAdmissionTimeout(ctx)); err != nil {
+	wait := admission.Wait
+	if c.hasNewSession.Swap(false) {
+		wait = admission.WaitToContinue
+	}
+	if err := wait(ctx, computeAdmissionTimeout(ctx)); err != nil {
 		return err
 	}
 	type outcome struct {
@@ -211,6 +219,10 @@ func (o *shellOutput) SaveCredentials(credentials *pki.Credentials) { o.saver.Sa
 
 // ReportLogin calls OnLogin for one login after another.
 func (o *shellOutput) ReportLogin(login Login) {
+	if login.Err == nil && !o.hasLoggedIn {
+		o.hasLoggedIn = true
+		o.hasNewSession.Store(true)
+	}
 	if o.options.OnLogin == nil {
 		return
 	}

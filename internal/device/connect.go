@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
@@ -79,7 +80,7 @@ func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 	c.Run(func(now clock.Instant, machine *Machine) {
 		machine.HandleConnected(now, attachment, ids.Router(peer.ID), &routerConn{conn, c.driver})
 	})
-	conn.Serve(func(frame transport.Frame) error {
+	conn.Serve(eventloop.Normal, func(frame transport.Frame) error {
 		c.driver.LockWithBatch(conn.ReaderBatch())
 		defer c.driver.Unlock()
 		c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)

@@ -41,7 +41,7 @@ type Driver struct {
 // NewDriver returns an unlocked Driver.
 func NewDriver() *Driver {
 	d := &Driver{wakeAt: clock.Never, timers: clock.Queue{MeasureGrace: admission.MeasureGrace}}
-	d.timer = eventloop.NewTask(d.fireTimers)
+	d.timer = eventloop.NewTask(eventloop.Normal, d.fireTimers)
 	return d
 }
 

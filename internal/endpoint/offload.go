@@ -60,7 +60,7 @@ func (p *workerPool) takeJob() (job offloadedJob, isFound bool) {
 func (p *workerPool) runJobs() {
 	for job, isFound := p.takeJob(); isFound; job, isFound = p.takeJob() {
 		remaining := maxOffloadWait - clock.ReadProcessClock().Sub(job.queuedAt)
-		if remaining > 0 && admission.Wait(context.Background(), remaining) == nil {
+		if remaining > 0 && admission.WaitToContinue(context.Background(), remaining) == nil {
 			job.work()
 		}
 		job.driver.Lock()

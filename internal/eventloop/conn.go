@@ -10,7 +10,7 @@ type Conn interface {
 	io.WriteCloser
 	// Start makes the loop call handleInput as a Task: once now, and then whenever
 	// TryRead may have a new result, which includes the error after Close. It is called once.
-	Start(handleInput func())
+	Start(priority Priority, handleInput func())
 	// TryRead returns 0 and nil if there is no input. Only handleInput calls it.
 	TryRead(buffer []byte) (int, error)
 	// TryWrite returns the count of bytes that it took without blocking.

@@ -16,6 +16,9 @@ const (
 	// tickInterval is the time between two polls of a busy process. A worker that
 	// runs for longer is joined by another.
 	tickInterval = time.Millisecond
+	// yieldInterval is the longest time in which a worker lets no other goroutine run. It is
+	// below the runtime's 10 ms, whose preemption would stop a task that holds a lock.
+	yieldInterval = 4 * time.Millisecond
 	// A process is busy if busySocketCount different sockets had input within one activityWindow.
 	// So a few connections never wait for a tick, however much they carry.
 	busySocketCount = 24
@@ -27,8 +30,11 @@ type loop struct {
 	// mutex guards the fields below, and those of every Task. It is a leaf in every lock order.
 	mutex  sync.Mutex
 	timers clock.Queue
-	// head and tail are the queue of the tasks that are ready to run.
-	head, tail *Task
+	// ready holds the tasks that are due, by Priority. lastPriority is that of the task that started last.
+	ready        [2]taskQueue
+	lastPriority Priority
+	// collectedAt is when ready was last filled.
+	collectedAt clock.Instant
 	// poller is nil until the first Socket.
 	poller *poller
 
@@ -64,7 +70,8 @@ func (l *loop) wakeBy(deadline clock.Instant) {
 	}
 }
 
-// handleWakeTimer adds a worker if a processor is free for it, or if long tasks hold all the others.
+// handleWakeTimer adds a worker if a processor is free for it, or if long tasks hold all the
+// others. Otherwise those may wait in the runtime's queue, so it runs the High tasks itself.
 func (l *loop) handleWakeTimer() {
 	growStack()
 	l.mutex.Lock()
@@ -73,9 +80,9 @@ func (l *loop) handleWakeTimer() {
 	l.wakeAt = clock.Never
 	isStalled := l.runningCount == l.workerCount && now.Sub(l.startedAt) >= tickInterval
 	if l.workerCount == 0 || isStalled || l.workerCount < runtime.GOMAXPROCS(0) {
-		l.work()
+		l.work(Normal)
 	} else {
-		l.wakeBy(now.Add(tickInterval))
+		l.work(High)
 	}
 }
 
@@ -92,38 +99,53 @@ func growStack() {
 func (l *loop) handleInput() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.work()
+	l.work(Normal)
 }
 
-// work runs tasks until none is ready. It releases mutex while a task runs.
-func (l *loop) work() {
+// work runs tasks of at least minPriority until none is ready. It releases mutex while a task runs.
+func (l *loop) work(minPriority Priority) {
 	l.workerCount++
 	now := clock.ReadProcessClock()
-	for yieldAt := now.Add(tickInterval); ; now = clock.ReadProcessClock() {
-		if l.head == nil && now >= yieldAt {
-			// The goroutines that the tasks have woken may have no other processor.
+	for yieldAt := now.Add(yieldInterval); ; now = clock.ReadProcessClock() {
+		if now >= yieldAt && minPriority == High {
+			break
+		}
+		if now >= yieldAt {
 			l.mutex.Unlock()
 			runtime.Gosched()
 			l.mutex.Lock()
 			now = clock.ReadProcessClock()
-			yieldAt = now.Add(tickInterval)
+			yieldAt = now.Add(yieldInterval)
 		}
-		if l.head == nil {
+		if l.selectQueue(Normal) == nil || now.Sub(l.collectedAt) >= tickInterval {
 			l.collectReadyTasks(now)
 		}
-		if l.head == nil {
+		queue := l.selectQueue(minPriority)
+		if queue == nil {
 			break
 		}
 		l.wakeBy(now.Add(tickInterval))
-		l.runNextTask(now)
+		l.runTask(now, queue.pop())
 	}
 	l.workerCount--
 	// A remaining worker may be the poller's goroutine, and stay inside a task.
-	if l.isBusy || l.workerCount > 0 {
+	if l.isBusy || l.workerCount > 0 || l.selectQueue(Normal) != nil {
 		l.wakeBy(now.Add(tickInterval))
 	} else {
 		l.wakeBy(l.timers.Deadline())
 	}
+}
+
+// selectQueue returns the queue whose turn it is, or nil if no task of at least minPriority is ready.
+func (l *loop) selectQueue(minPriority Priority) *taskQueue {
+	hasNormal := minPriority == Normal && l.ready[Normal].head != nil
+	switch {
+	case l.ready[High].head != nil && (!hasNormal || l.lastPriority == Normal):
+		return &l.ready[High]
+	case hasNormal:
+		return &l.ready[Normal]
+	}
+	return nil
 }
 
 // collectReadyTasks queues the sockets before the timers, so that no timeout overtakes the answer that it waits for.
@@ -133,6 +155,7 @@ func (l *loop) collectReadyTasks(now clock.Instant) {
 		l.updateMode(now)
 	}
 	l.timers.Advance(now)
+	l.collectedAt = now
 }
 
 // recordInput queues the task of a socket that has input.
@@ -164,35 +187,22 @@ func (l *loop) markReady(task *Task) {
 	}
 	task.isReady = true
 	if !task.isRunning {
-		l.appendTask(task)
+		l.ready[task.priority].push(task)
 	}
 }
 
-func (l *loop) appendTask(task *Task) {
-	if l.head == nil {
-		l.head = task
-	} else {
-		l.tail.next = task
-	}
-	l.tail = task
-}
-
-func (l *loop) runNextTask(now clock.Instant) {
-	task := l.head
-	if l.head = task.next; l.head == nil {
-		l.tail = nil
-	}
-	task.next = nil
+func (l *loop) runTask(now clock.Instant, task *Task) {
 	task.isReady = false
 	task.isRunning = true
 	l.runningCount++
 	l.startedAt = now
+	l.lastPriority = task.priority
 	l.mutex.Unlock()
 	task.run()
 	l.mutex.Lock()
 	l.runningCount--
 	task.isRunning = false
 	if task.isReady {
-		l.appendTask(task)
+		l.ready[task.priority].push(task)
 	}
 }

@@ -25,8 +25,8 @@ func receiveValue[T any](t *testing.T, values <-chan T) T {
 
 func TestTaskRunsAtItsEarliestDeadline(t *testing.T) {
 	ranAt := make(chan clock.Instant, 1)
-	task := NewTask(func() { ranAt <- clock.ReadProcessClock() })
-	canceled := NewTask(func() { t.Error("a canceled task ran") })
+	task := NewTask(Normal, func() { ranAt <- clock.ReadProcessClock() })
+	canceled := NewTask(Normal, func() { t.Error("a canceled task ran") })
 	deadline := clock.ReadProcessClock().Add(20 * time.Millisecond)
 	canceled.ScheduleBy(deadline.Add(time.Hour))
 	canceled.Cancel()
@@ -46,7 +46,7 @@ func TestRunsOfOneTaskDoNotOverlap(t *testing.T) {
 	remainingCount := 20
 	done := make(chan struct{})
 	var task *Task
-	task = NewTask(func() {
+	task = NewTask(Normal, func() {
 		if count := activeCount.Add(1); count != 1 {
 			t.Errorf("active_count=%d, expected 1", count)
 		}
@@ -68,7 +68,7 @@ func TestBlockedTasksDoNotStopOthers(t *testing.T) {
 	defer close(release)
 	for range 2*runtime.GOMAXPROCS(0) + 1 {
 		started.Add(1)
-		NewTask(func() {
+		NewTask(Normal, func() {
 			started.Done()
 			<-release
 		}).Schedule()
@@ -78,7 +78,32 @@ func TestBlockedTasksDoNotStopOthers(t *testing.T) {
 		started.Wait()
 		// The workers that found nothing to do have stopped by then.
 		time.Sleep(2 * activityWindow)
-		NewTask(func() { close(done) }).Schedule()
+		NewTask(Normal, func() { close(done) }).Schedule()
 	}()
 	receiveValue(t, done)
+}
+
+func TestHighTaskOvertakesABacklog(t *testing.T) {
+	backlogSize := int32(200 * runtime.GOMAXPROCS(0))
+	var startedCount atomic.Int32
+	overtakenCounts := make(chan int32, 1)
+	high := NewTask(High, func() { overtakenCounts <- backlogSize - startedCount.Load() })
+	var backlog sync.WaitGroup
+	dueAt := clock.ReadProcessClock().Add(100 * time.Millisecond)
+	for range backlogSize {
+		backlog.Add(1)
+		NewTask(Normal, func() {
+			defer backlog.Done()
+			if startedCount.Add(1) == 1 {
+				high.Schedule()
+			}
+			if len(overtakenCounts) == 0 {
+				time.Sleep(tickInterval)
+			}
+		}).ScheduleBy(dueAt)
+	}
+	backlog.Wait()
+	if count := receiveValue(t, overtakenCounts); count < backlogSize/2 {
+		t.Errorf("the task overtook %d others, expected at least %d", count, backlogSize/2)
+	}
 }

@@ -62,9 +62,9 @@ func (l *loop) addSocket(socket *Socket) (err error) {
 }
 
 // Start implements Conn.
-func (s *Socket) Start(handleInput func()) {
+func (s *Socket) Start(priority Priority, handleInput func()) {
 	processLoop.mutex.Lock()
-	s.task.initialize(handleInput)
+	s.task.initialize(priority, handleInput)
 	processLoop.mutex.Unlock()
 	s.task.Schedule()
 }

@@ -48,7 +48,7 @@ type readResult struct {
 func readUntilError(socket *Socket) <-chan readResult {
 	results := make(chan readResult, 1)
 	var result readResult
-	socket.Start(func() {
+	socket.Start(Normal, func() {
 		if result.err != nil {
 			return
 		}
@@ -124,7 +124,7 @@ func TestManySocketsMakeTheLoopBusyUntilTheyAreQuiet(t *testing.T) {
 	var peers []*net.TCPConn
 	for range 8 * busySocketCount {
 		socket, peer := connectSocket(t)
-		socket.Start(func() {
+		socket.Start(Normal, func() {
 			var buffer [16]byte
 			size, _ := socket.TryRead(buffer[:])
 			_, _ = socket.TryWrite(buffer[:size])
@@ -156,7 +156,7 @@ func TestManySocketsMakeTheLoopBusyUntilTheyAreQuiet(t *testing.T) {
 
 func TestTimerFollowsEarlierInput(t *testing.T) {
 	socket, peer := connectSocket(t)
-	socket.Start(func() {})
+	socket.Start(Normal, func() {})
 	_, err := peer.Write([]byte{1})
 	mustSucceed(t, err)
 	// The loop is held, as a shortage of processors holds it, until both the input and the timer are due.
@@ -164,7 +164,7 @@ func TestTimerFollowsEarlierInput(t *testing.T) {
 	for !socket.hasInput.Swap(false) {
 		time.Sleep(tickInterval)
 	}
-	timer := NewTask(func() {})
+	timer := NewTask(Normal, func() {})
 	l.mutex.Lock()
 	for socket.task.isReady || socket.task.isRunning {
 		l.mutex.Unlock()
@@ -178,7 +178,7 @@ func TestTimerFollowsEarlierInput(t *testing.T) {
 	time.Sleep(50 * time.Millisecond)
 	l.collectReadyTasks(clock.ReadProcessClock())
 	defer l.wakeBy(0)
-	for task := l.head; task != &socket.task; task = task.next {
+	for task := l.ready[Normal].head; task != &socket.task; task = task.next {
 		if task == nil || task == timer {
 			t.Fatal("the socket's task does not precede the timer's")
 		}

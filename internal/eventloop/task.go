@@ -2,12 +2,23 @@ package eventloop
 
 import "github.com/wirrin-logistics/holdfast/internal/clock"
 
+// Priority selects a Task's queue. The queues take turns, so a few High tasks stay
+// prompt while thousands of Normal ones wait, and neither kind starves the other.
+type Priority uint8
+
+// High is for the work on which other nodes judge whether this process is alive.
+const (
+	Normal Priority = iota
+	High
+)
+
 // Task is a function that the loop runs when it is due. Its runs never overlap, and
 // it must tolerate one that has nothing to do. It may wait for a mutex, but a longer
 // wait delays other tasks by a tick and holds a goroutine. Its methods are safe for concurrent use.
 type Task struct {
-	run   func()
-	timer clock.Timer
+	run      func()
+	priority Priority
+	timer    clock.Timer
 	// isReady says that the task is in the loop's queue, or joins it when isRunning ends.
 	isReady, isRunning bool
 	next               *Task
@@ -16,13 +27,14 @@ type Task struct {
 }
 
 // NewTask returns a Task that is not scheduled.
-func NewTask(run func()) *Task {
+func NewTask(priority Priority, run func()) *Task {
 	task := new(Task)
-	task.initialize(run)
+	task.initialize(priority, run)
 	return task
 }
 
-func (t *Task) initialize(run func()) {
+func (t *Task) initialize(priority Priority, run func()) {
+	t.priority = priority
 	t.run = run
 	t.timer.Fire = func(clock.Instant) { processLoop.markReady(t) }
 }
@@ -48,4 +60,26 @@ func (t *Task) Cancel() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.timers.Cancel(&t.timer)
+}
+
+// taskQueue is a FIFO that is linked through its tasks. The zero value is empty.
+type taskQueue struct{ head, tail *Task }
+
+func (q *taskQueue) push(task *Task) {
+	if q.head == nil {
+		q.head = task
+	} else {
+		q.tail.next = task
+	}
+	q.tail = task
+}
+
+// pop requires a queue that is not empty.
+func (q *taskQueue) pop() *Task {
+	task := q.head
+	if q.head = task.next; q.head == nil {
+		q.tail = nil
+	}
+	task.next = nil
+	return task
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
@@ -44,18 +45,19 @@ func (r *Router) openConnection(secured *tls.Conn, limits transport.Limits) conn
 }
 
 // serve is transport.Conn.Serve for a connection that closes with ctx.
-func (c connection) serve(ctx context.Context, handleFrame func(transport.Frame) error, handleEnd func(error)) {
+func (c connection) serve(ctx context.Context, priority eventloop.Priority, handleFrame func(transport.Frame) error, handleEnd func(error)) {
 	stop := context.AfterFunc(ctx, c.Close)
-	c.Serve(handleFrame, func(err error) {
+	c.Serve(priority, handleFrame, func(err error) {
 		stop()
 		handleEnd(err)
 	})
 }
 
-// serveUntilEnd is serve for a caller that waits for the error that ends the connection.
+// serveUntilEnd serves a link or a control connection, and returns the error that ends it. These go
+// ahead of devices, so that a router that is short of CPU has its backlog at the edge and keeps its neighbors.
 func (c connection) serveUntilEnd(ctx context.Context, handleFrame func(transport.Frame) error) error {
 	ended := make(chan error, 1)
-	c.serve(ctx, handleFrame, func(err error) { ended <- err })
+	c.serve(ctx, eventloop.High, handleFrame, func(err error) { ended <- err })
 	return <-ended
 }
 
@@ -65,7 +67,7 @@ func admitDevices(config *tls.Config) *tls.Config {
 	selectConfig := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, protocol.Edge) {
-			if err := admission.Wait(hello.Context(), transport.HandshakeTimeout/2); err != nil {
+			if err := admission.WaitToContinue(hello.Context(), transport.HandshakeTimeout/2); err != nil {
 				return nil, err
 			}
 		}
@@ -94,7 +96,7 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 		conn.Close()
 		return err
 	}
-	conn.serve(r.ctx, func(frame transport.Frame) error {
+	conn.serve(r.ctx, eventloop.Normal, func(frame transport.Frame) error {
 		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
 		return nil
 	}, func(err error) {

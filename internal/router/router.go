@@ -101,7 +101,7 @@ func Start(options Options) (*Router, error) {
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
 		armedDeadline: clock.Never, controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
 	}
-	r.timer = eventloop.NewTask(r.runTimers)
+	r.timer = eventloop.NewTask(eventloop.High, r.runTimers)
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
 	}

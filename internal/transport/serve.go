@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"os"
+
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 )
 
 // errNoInput ends a read where it would block. crypto/tls survives only a timeout, and an adopted socket has no other.
@@ -13,7 +15,7 @@ var errNoInput = os.ErrDeadlineExceeded
 // and calls handleEnd with that error. The calls do not overlap, may use ReaderBatch, and follow the rules
 // of an eventloop.Task. A payload is valid during its call. Serve does not block, and is called once,
 // after the last use of the peer's certificates.
-func (c *Conn) Serve(handleFrame func(Frame) error, handleEnd func(error)) {
+func (c *Conn) Serve(priority eventloop.Priority, handleFrame func(Frame) error, handleEnd func(error)) {
 	if secured, ok := c.stream.(*tls.Conn); ok {
 		// This slice is the connection's own. Its certificates would be a quarter of an idle connection's objects.
 		clear(secured.ConnectionState().PeerCertificates)
@@ -41,7 +43,7 @@ func (c *Conn) Serve(handleFrame func(Frame) error, handleEnd func(error)) {
 	}
 	// TLS may have read beyond the end of the handshake.
 	isFirstCall := true
-	c.socket.adopted.Start(func() {
+	c.socket.adopted.Start(priority, func() {
 		if !hasEnded && (c.socket.readAdopted() || isFirstCall) {
 			isFirstCall = false
 			readFrames()

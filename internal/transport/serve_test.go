@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
@@ -37,7 +38,7 @@ func TestServeContinuesAChunkAtAnyByte(t *testing.T) {
 			copy(appendChunk(&encoded, chunkHeader{frameType: 1, lane: 1, isLast: true, size: 5}), "gment")
 			var received string
 			ended := make(chan error)
-			NewServedConn(wrap(accepted), Limits{MaxFrameSize: 100}).Serve(func(frame Frame) error {
+			NewServedConn(wrap(accepted), Limits{MaxFrameSize: 100}).Serve(eventloop.Normal, func(frame Frame) error {
 				received += "[" + string(frame.Payload) + "]"
 				return nil
 			}, func(err error) { ended <- err })
@@ -66,12 +67,12 @@ func TestServedConnectionsEchoUntilAHandlerFails(t *testing.T) {
 		mustSucceed(t, client.Send(nil, protocol.Flow{}, 1, 0, generateFrame(sent, index)))
 	}
 	clientEnded, serverEnded := make(chan error, 1), make(chan error, 1)
-	server.Serve(func(frame Frame) error {
+	server.Serve(eventloop.Normal, func(frame Frame) error {
 		return server.Send(server.ReaderBatch(), protocol.Flow{}, frame.Type, 0, frame.Payload)
 	}, func(err error) { serverEnded <- err })
 	errComplete := errors.New("every frame has returned")
 	receivedCount := 0
-	client.Serve(func(frame Frame) error {
+	client.Serve(eventloop.Normal, func(frame Frame) error {
 		if !bytes.Equal(frame.Payload, generateFrame(expected, receivedCount)) {
 			t.Errorf("frame %d differs from the one that was sent", receivedCount)
 		}

@@ -48,7 +48,9 @@ func (c *conn) discardOnClose() {
 	}
 }
 
-func (c adoptedConn) Start(handleInput func()) { c.adopted.Load().Start(handleInput) }
+func (c adoptedConn) Start(priority eventloop.Priority, handleInput func()) {
+	c.adopted.Load().Start(priority, handleInput)
+}
 
 // TryRead returns every write that has arrived, as far as buffer holds them.
 func (c adoptedConn) TryRead(buffer []byte) (int, error) {
