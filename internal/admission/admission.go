@@ -25,8 +25,8 @@ const (
 	graceRounds = 16
 	// recentRounds applies to the last or the present round alone, because the mean takes many rounds to rise.
 	recentRounds = 4
-	// maxGrace lets even a saturated process find a dead peer.
-	maxGrace = 20 * time.Second
+	// maxGrace lets even a process that makes no progress find a dead peer. A round of thousands of connections can take 25 s.
+	maxGrace = 2 * time.Minute
 	// MeasureGrace starts a round if the last one is older than sampleInterval. A mean older than maxSampleAge is discarded.
 	sampleInterval = 20 * time.Millisecond
 	maxSampleAge   = time.Second

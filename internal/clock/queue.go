@@ -39,6 +39,15 @@ func (q *Queue) ExtendWait(now, startedAt Instant) Instant {
 	return max(now, min(startedAt.Add(grace), now.Add(grace/4)))
 }
 
+// ExtendDeadline is ExtendWait for a limit that ends something for good. It
+// returns now only once deadline has passed by more than the process's own lateness.
+func (q *Queue) ExtendDeadline(now, deadline Instant) Instant {
+	if now < deadline {
+		return deadline
+	}
+	return q.ExtendWait(now, deadline)
+}
+
 // Schedule sets the deadline of timer. Never cancels it.
 func (q *Queue) Schedule(timer *Timer, deadline Instant) {
 	switch {

@@ -81,6 +81,11 @@ func (a *association) recordContact(now clock.Instant) {
 	a.pathBackoff.Reset()
 }
 
+// isInContact reports whether the ingress was heard since its last audit was due, and has not been reported lost since.
+func (a *association) isInContact(now clock.Instant) bool {
+	return a.expiresAt.Sub(now) > protocol.ResumeTimeout
+}
+
 // learnRoutes records the paths of an authentic frame, and returns the route on which it arrived.
 func (a *association) learnRoutes(now clock.Instant, header *protocol.Header, isNewest bool) stream.Route {
 	if isNewest {

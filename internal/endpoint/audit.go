@@ -45,7 +45,9 @@ func (a *association) scheduleTimer() {
 
 func (a *association) handleTimer(now clock.Instant) {
 	l := a.listener
-	if now >= a.expiresAt {
+	timers := l.endpoint.config.Timers
+	expiresAt := timers.ExtendDeadline(now, a.expiresAt)
+	if now >= expiresAt {
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
 		// The timer is due again until no stream is left.
 		for range min(a.streams.Len(), stepSize) {
@@ -60,10 +62,10 @@ func (a *association) handleTimer(now clock.Instant) {
 		l.associations.Delete(a.associationKey)
 		return
 	}
-	if now >= a.audit.dueAt && now < a.expiresAt {
+	if now >= a.audit.dueAt && now < expiresAt {
 		a.sendAudit(now)
 	}
-	a.scheduleTimer()
+	timers.Schedule(&a.timer, min(a.audit.dueAt, expiresAt))
 }
 
 // sendAudit lists the open streams' circuits, on another route than the last time.

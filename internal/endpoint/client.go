@@ -328,7 +328,7 @@ func (c *clientEnd) getNames() (local, remote string) {
 	return c.target.endpoint.config.Credentials().Name, c.target.service
 }
 
-func (c *clientEnd) getSilenceLimit() time.Duration { return clientSilenceLimit }
+func (c *clientEnd) selectSilenceLimit(clock.Instant) time.Duration { return clientSilenceLimit }
 
 func (c *clientEnd) getEndpoint() *Endpoint { return c.target.endpoint }
 

@@ -12,6 +12,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
+// slowClientLimit is how long a client whose circuit still exists may leave probes unanswered.
+const slowClientLimit = 5 * time.Minute
+
 // hostEnd is a Stream at its listener. A host may hold millions, so its size is tested.
 type hostEnd struct {
 	Stream
@@ -149,7 +152,14 @@ func (h *hostEnd) getNames() (local, remote string) {
 	return h.listener.config.Service, h.caller.Name()
 }
 
-func (h *hostEnd) getSilenceLimit() time.Duration { return protocol.ResumeTimeout }
+// selectSilenceLimit waits longer while the ingress is in contact. That would have closed the circuit
+// of a client that is gone, so the client or a router on the way is only short of CPU.
+func (h *hostEnd) selectSilenceLimit(now clock.Instant) time.Duration {
+	if h.association != nil && h.association.isInContact(now) {
+		return slowClientLimit
+	}
+	return protocol.ResumeTimeout
+}
 
 func (h *hostEnd) getEndpoint() *Endpoint { return h.listener.endpoint }
 

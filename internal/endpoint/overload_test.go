@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/protocol"
 )
 
 func TestSkippedHandshakeIsRepeated(t *testing.T) {
@@ -43,5 +45,51 @@ func TestOwnLatenessCausesNoProbe(t *testing.T) {
 	n.setRouteDown(1, false)
 	if n.run(grace); n.readAll(host) != "request" {
 		t.Error("the stream did not repair the loss after the grace")
+	}
+}
+
+func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
+	for _, stallDuration := range []time.Duration{slowClientLimit - time.Minute, slowClientLimit + time.Minute} {
+		n := newNetwork(t, 1, Config{})
+		client, host := n.connect(DialOptions{})
+		n.run(time.Minute)
+		n.intercept = func(frame *testFrame) bool { return frame.header.Kind == protocol.KindMessage }
+		must(host.Write(n.now, []byte("push")))
+		n.run(stallDuration)
+		n.intercept = nil
+		n.run(5 * time.Second)
+		isDelivered := !host.HasEnded() && n.readAll(client.Stream) == "push"
+		if expected := stallDuration < slowClientLimit; isDelivered != expected {
+			t.Errorf("stall_duration=%s: is_delivered=%t error=%v, expected %t", stallDuration, isDelivered, host.Err(), expected)
+		}
+	}
+}
+
+func TestOwnLatenessEndsNoStream(t *testing.T) {
+	const grace = 2 * time.Minute
+	for name, start := range map[string]func(n *network, client *dial, host *Stream){
+		"no audit is answered": func(*network, *dial, *Stream) {},
+		"no ping is answered": func(n *network, client *dial, host *Stream) {
+			must(client.Write(n.now, []byte("request")))
+			must(host.Write(n.now, []byte("push")))
+		},
+		"the client does not resume": func(n *network, client *dial, _ *Stream) {
+			n.intercept = nil
+			n.sendClosed(protocol.RouteFirst, client.label.Sequence, apierror.New(apierror.CircuitLost, "gone"))
+		},
+	} {
+		n := newNetwork(t, 1, Config{})
+		client, host := n.connect(DialOptions{})
+		n.run(time.Minute)
+		n.intercept = func(*testFrame) bool { return false }
+		start(n, client, host)
+		n.run(10 * time.Second)
+		n.timers.MeasureGrace = func() time.Duration { return grace }
+		if n.run(grace - 10*time.Second); host.HasEnded() || client.HasEnded() {
+			t.Errorf("%s: errors %v and %v within the grace, expected none", name, host.Err(), client.Err())
+		}
+		if n.run(grace); !host.HasEnded() {
+			t.Errorf("%s: the host's stream outlasts its limit and the grace", name)
+		}
 	}
 }

@@ -68,8 +68,8 @@ type side interface {
 	getRoutes() *stream.Routes
 	// getNames returns the names of this end and of the other. It needs no lock.
 	getNames() (local, remote string)
-	// getSilenceLimit returns for how long the peer may leave probes unanswered.
-	getSilenceLimit() time.Duration
+	// selectSilenceLimit returns for how long the peer may leave probes unanswered.
+	selectSilenceLimit(now clock.Instant) time.Duration
 	handleOverdue(now clock.Instant)
 	// handleClose is called once, when Close leaves a stream lingering.
 	handleClose()
@@ -169,7 +169,7 @@ func (s *Stream) flush(now clock.Instant) {
 		s.end(now, nil)
 	}
 	machine.Flush(now)
-	if deadline := min(machine.Deadline(), active.expiresAt); deadline.Sub(now) > maxLazyTimerDistance {
+	if deadline := min(machine.Deadline(), active.timers.ExtendDeadline(now, active.expiresAt)); deadline.Sub(now) > maxLazyTimerDistance {
 		active.timers.Schedule(&active.timer, deadline)
 	} else {
 		active.timers.ScheduleBy(&active.timer, deadline)
@@ -186,15 +186,17 @@ func (s *Stream) notifyObserver() {
 }
 
 func (s *Stream) handleTimer(now clock.Instant) {
-	if now >= s.active.expiresAt {
+	timers := s.active.timers
+	if now >= timers.ExtendDeadline(now, s.active.expiresAt) {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the client lost its circuit and did not resume"))
 		return
 	}
-	if silence := s.activate().MeasureSilence(now); silence >= s.side.getSilenceLimit() && !s.HasEnded() {
+	silence := s.activate().MeasureSilence(now)
+	if !s.HasEnded() && now >= timers.ExtendDeadline(now, now.Add(s.side.selectSilenceLimit(now)-silence)) {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}
-	s.activate().Excuse(now, s.active.timers)
+	s.activate().Excuse(now, timers)
 	isOverdue := s.activate().Advance(now)
 	s.update(now)
 	if isOverdue && !s.HasEnded() {
