@@ -17,6 +17,9 @@ const (
 	// audit. Audits alternate between two egresses. A denial outlasts every pass.
 	accessRetention = 3 * protocol.AuditInterval
 	denialRetention = protocol.KeySetLifetime + time.Minute
+	// A sweep looks at sweepStepSize accesses in each sweepStepInterval, and lets frames pass in between.
+	sweepStepSize     = 512
+	sweepStepInterval = time.Millisecond
 	// maxAccessCount bounds the table. Past it, frames of new accesses are dropped.
 	maxAccessCount = 1 << 22
 	// maxHeldSize bounds the frames that wait for checks, and maxHeldFrameCount those of one access.
@@ -98,10 +101,22 @@ func (e *Egress) addAccess(now clock.Instant, bound *terminator, key accessKey) 
 	return entry
 }
 
+// sweepAccesses starts a sweep, unless the last one is still in progress.
 func (e *Egress) sweepAccesses(now clock.Instant) {
-	for _, unused := range e.accesses.Select(func(entry *access) bool {
-		return now.Sub(entry.usedAt) >= denialRetention || entry.denial == nil && now.Sub(entry.usedAt) >= accessRetention
-	}) {
+	if !e.sweepTimer.IsScheduled() {
+		e.unsweptCount = e.accesses.Len()
+		e.continueSweep(now)
+	}
+}
+
+// continueSweep goes from the last index to the first, so a deletion moves only an access that it has seen or that is new.
+func (e *Egress) continueSweep(now clock.Instant) {
+	for end := max(0, e.unsweptCount-sweepStepSize); e.unsweptCount > end; {
+		e.unsweptCount--
+		unused := e.accesses.Values()[e.unsweptCount]
+		if idleTime := now.Sub(unused.usedAt); idleTime < accessRetention || unused.denial != nil && idleTime < denialRetention {
+			continue
+		}
 		e.releaseHeldFrames(unused, false)
 		e.accesses.Delete(unused.accessKey)
 		e.checks.Remove(unused)
@@ -112,6 +127,9 @@ func (e *Egress) sweepAccesses(now clock.Instant) {
 		if e.ingressCounts[unused.ingress]--; e.ingressCounts[unused.ingress] == 0 {
 			delete(e.ingressCounts, unused.ingress)
 		}
+	}
+	if e.unsweptCount > 0 {
+		e.Timers.Schedule(&e.sweepTimer, now.Add(sweepStepInterval))
 	}
 }
 

@@ -55,6 +55,9 @@ type Egress struct {
 	presenceTimer clock.Timer
 
 	accesses ordered.Map[accessKey, *access]
+	// sweepTimer is scheduled while a sweep has yet to see the first unsweptCount accesses.
+	sweepTimer   clock.Timer
+	unsweptCount int
 	// accessCounts holds the number of accesses of each dialing identity, and ingressCounts of each ingress.
 	accessCounts  map[ids.Identity]int32
 	ingressCounts map[ids.Router]int32
@@ -77,6 +80,7 @@ func New(now clock.Instant, environment *machine.Environment, options Options) *
 		accessCounts: map[ids.Identity]int32{}, ingressCounts: map[ids.Router]int32{},
 	}
 	e.presenceTimer.Fire = e.reportChanges
+	e.sweepTimer.Fire = e.continueSweep
 	e.checks = controllers.NewBatcher(e.pool, controllers.BatchOptions[*access]{
 		MaxSize: maxCheckBatchSize, IsLive: e.isLive, HandleReply: e.handleVerdicts,
 		NewRequest: func(entries []*access) *wirev1.RouterMessage { return newRevalidateRequest(entries, false) },
