@@ -23,10 +23,11 @@ demo: build
 	bin/holdfast-sim run scenarios/demo.yaml --brief --output out/demo
 
 # Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
+# go list compiles without linking: every test executable at once would take gigabytes of disk.
 # The promise check runs alone: it fails if it gets no CPU for half of its run.
 # The data plane's simulation has one goroutine, and runs ten times as many seeds without the race detector.
 test:
-	go test -race -exec true ./... > /dev/null
+	go list -race -test -export ./... > /dev/null
 	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /dataplane/simulation)
 	go test -count 1 ./internal/dataplane/simulation
 	go test -race -count 1 -timeout 30m ./test/promises
