@@ -1,0 +1,46 @@
+# A neighbor's latency during a flood
+
+## Problem
+
+With budgets and the scheduler, nobody failed during a flood, but p99 rose from 4 ms to between 25 and 490 ms. The first explanation was that the flood shared the
+cores. That was mostly wrong: the median echo beside 256 uploads was 45 ms, and a single upload gave 14 ms.
+
+All runs here are `holdfast-sim bench isolation` for 3 to 6 s, once each unless a range is given, with every process and the flood on the same 6 cores of a busy virtual machine.
+The echo passes six processes each way. Times are in ms. Identical builds gave a p99 between 13 and 34 in the `receive` flood, so small differences mean nothing.
+The causes were found by printing the slowest sample of each quarter of a second.
+
+## Four causes
+
+| Cause | Evidence | Change | Echo p50 / p99, before | After |
+|---|---|---|---|---|
+| Each hop kept its target of 9 ms, and as much again where it took a busy processor for foreign traffic | The delay followed the limit: 54 / 85 without a bound, 10 / 38 at 256 KB, 4.8 / 21 at 64 KB, 3.4 / 19 at 16 KB | A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus 32 KiB | `send`: 46 / 86 | 2.6 to 4.2 / 10 to 14 |
+| Linux tries every even port before an odd one | The `dial` flood stopped at 14,100 connections in every run, with a pause of 860 ms. Half of the range is 14,116 | `IP_LOCAL_PORT_RANGE` on a host's sockets | `dial`: 3.2 / 474 | 2.0 / 7.0, with the next change |
+| One identity's burst of opens took every processor, in the host and in the server behind it | A steady 45 to 57 ms for a connect, before that pause | A host offers one identity 8 new streams in 4 ms, and a router relays its requests at that pace | `dial`, slowest connect of a quarter second: 45 to 57 | 4 to 14 |
+| The kernel's descriptor table doubles, and waits for an RCU grace period each time | In the `open` flood, pauses of 35 to 72 ms at doubling intervals | Servers grow the table at start | `open`, connect p99: 53 | 20 |
+
+## What the ceiling costs
+
+On this path the flood's goodput fell from 2.1 Gbit/s to between 0.7 and 1.2, because each hop now waits for its acknowledgments and writes in smaller pieces.
+So it applies only to a hop that has carried two identities within a minute. It cannot bind on a line of 100 Mbit/s or less with a round trip over 0.2 ms,
+nor below 5 Gbit/s on a path whose delay is distance. `bench link` at 90 and 95 Mbit/s still gave 97 to 99% of direct TCP's goodput.
+
+The price of the exception: a neighbor that has been silent for over a minute finds the long queue with its first frames.
+
+## Options that lost
+
+| Option | Result |
+|---|---|
+| A fixed rate for a shared hop, in large writes | No better for the same goodput: 2.7 / 11 at 690 Mbit/s, and 2.2 / 5.7 at 360. A fixed rate also fits only one speed of processor. A trial of five lines, not committed. |
+| A smaller ceiling, 16 KiB with no term for distance | 2.4 / 7.0 at 540 Mbit/s, but it would starve any hop that is not loopback |
+| Longer intervals between probes | No change in latency or CPU |
+| A lower target delay for short hops | Not built. At this scale a sample is mostly wake-up noise, and the drain would call it foreign. |
+| A rate limit on opens that refuses | Not built. A burst large enough for a gateway's 10,000 flows covers the whole flood, and a refused flood retries without a pause. |
+| Pacing opens at the ingress | Not built. It would also pace the resumption of a gateway's streams. The host can tell a new stream from a resumed one. |
+| No growth of a congestion window behind a queue of the account's own, or beyond its share of the account's limit | The host's RSS fell from 175 to between 141 and 163 MiB, and the latency did not change |
+| 1 MiB in flight for an account, instead of 7 | Half the RSS and half the goodput, and the same burst at the start |
+
+## What remains
+
+On shared cores the `send` flood still keeps 4.4 of 6 busy, and each of the echo's twelve wake-ups may wait for one. The slowest samples of the download floods fall in their first half second,
+when the server fills hundreds of socket buffers and the host's heap grows from 10 to 100 MB through five collections.
+In the `bind` flood a third of all CPU was the flooding client's own, which looked at all its listeners after each event.
