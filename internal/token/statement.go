@@ -35,6 +35,10 @@ func encodeStatement(domain, clusterID string, suffix []byte, fields ...uint64) 
 	return append(statement, suffix...)
 }
 
+// Verifier accepts exactly the signatures that ed25519.Verify does, and is false for a key of the wrong size.
+// A controller has a faster one, which the SDK need not link.
+type Verifier func(publicKey ed25519.PublicKey, message, signature []byte) bool
+
 func verifyStatement(publicKey ed25519.PublicKey, statement, signature []byte) bool {
 	return len(publicKey) == ed25519.PublicKeySize && ed25519.Verify(publicKey, statement, signature)
 }
@@ -63,8 +67,8 @@ func SignLogin(key ed25519.PrivateKey, clusterID string, routerID ids.Router, be
 }
 
 // VerifyLogin reports whether signature is publicKey's SignLogin. It does not verify beacon.
-func VerifyLogin(publicKey ed25519.PublicKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon, signature []byte) bool {
-	return verifyStatement(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
+func (verify Verifier) VerifyLogin(publicKey ed25519.PublicKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon, signature []byte) bool {
+	return verify(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
 }
 
 // The proof covers the beacon's signature, which nobody can predict. A router

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 )
 
 // These are about the bytes that cross the control connections for one operation, both ways.
@@ -149,7 +151,7 @@ func newBareLogin() func() {
 	publicKey, statement := key.Public().(ed25519.PublicKey), make([]byte, 128)
 	proof := ed25519.Sign(key, statement)
 	return func() {
-		if encrypt(loginByteCount); ed25519.Verify(publicKey, statement, proof) {
+		if encrypt(loginByteCount); decision.VerifySignature(publicKey, statement, proof) {
 			ed25519.Sign(key, statement)
 		}
 	}
