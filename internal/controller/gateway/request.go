@@ -48,7 +48,7 @@ type handling struct {
 
 var handlings = [operationCount]handling{
 	operationLogin:      {class: schedule.Login, budget: loginBudget},
-	operationLookup:     {class: schedule.Lookup, budget: lookupBudget},
+	operationLookup:     {class: schedule.Lookup, budget: lookupBudget, isCheap: true},
 	operationDial:       {class: schedule.Dial, budget: dialBudget, isCheap: true},
 	operationBind:       {class: schedule.Login, budget: bindBudget},
 	operationRenew:      {class: schedule.Background, budget: loginBudget},
@@ -114,6 +114,10 @@ func (r *request) submit(size int) {
 	}
 	if r.message.GetRevalidate().GetIsAwaited() {
 		rule.class = schedule.Dial
+	}
+	if r.message.GetLookup().GetDirectory() {
+		// A directory may need a check of every router.
+		rule.isCheap = false
 	}
 	if rule.budget != noBudget {
 		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, r.arrivedAt); err != nil {
