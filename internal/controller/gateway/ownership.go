@@ -23,7 +23,7 @@ const (
 	// revokeInterval is how often a revocation is repeated until its circuit has ended.
 	revokeInterval = time.Second
 	// recordsPerSweeper is what one processor scans in about a third of a second.
-	recordsPerSweeper = 4_000_000
+	recordsPerSweeper = 16_000_000
 )
 
 // ingress holds what outlives one control connection of a router.
