@@ -23,7 +23,9 @@ func TestNewCircuitsAvoidDrainingTransitRouter(t *testing.T) {
 			for _, slower := range others {
 				s.findCondition(s.findRouter(1).process, slower).queueDelay = 5 * time.Millisecond
 			}
-			usesDrained := func() bool { return slices.Contains(s.openStream(idlePattern).channel.Route().Path, uint32(drained.id)) }
+			usesDrained := func() bool {
+				return slices.Contains(s.openStream(idlePattern).channel.Route().Path, uint32(drained.id))
+			}
 
 			if transitCount > 2 {
 				// The ingress hears of the change long before it gets a new route.

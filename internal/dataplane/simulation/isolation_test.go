@@ -89,6 +89,7 @@ func TestClientLeavesIngressThatCarriesNothing(t *testing.T) {
 		bound      time.Duration
 	}{
 		"no link":              {func(s *script) { s.cut(s.listRouters(1), s.listRouters(5, 6, 7), false) }, time.Second},
+		"no link hears it":     {func(s *script) { s.cut(s.listRouters(1), s.listRouters(5, 6, 7), true) }, 1500 * time.Millisecond},
 		"hears no device":      {func(s *script) { s.cut([]*process{s.client.process}, s.listRouters(1), true) }, 2 * time.Second},
 		"withholds each frame": {withhold, 5 * time.Second},
 	} {

@@ -37,13 +37,17 @@ func (t *Table) SetControllerAvailability(now clock.Instant, hasController bool)
 	}
 }
 
-// ProbeLinks tests the silent links of an edge router, after a sign that its line may have failed.
+// ProbeLinks tests the links of an edge router, after a sign that its line may have failed.
 func (t *Table) ProbeLinks(now clock.Instant) {
 	if t.isTransit {
 		return
 	}
 	for _, link := range t.links.Values() {
 		link.probeIfSilent(now)
+		// The line may have failed in one direction only.
+		if link.answerDueAt == 0 && now.Sub(link.probedAt) >= edgeTimers.MinMargin && link.detector.Deadline() > now {
+			link.sendProbe(now)
+		}
 	}
 }
 

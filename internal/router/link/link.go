@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -26,7 +27,7 @@ var (
 	edgeTimers = liveness.Config{IdleInterval: 3 * time.Second, MinMargin: meshTimers.MinMargin, CloseTimeout: protocol.CloseTimeout}
 )
 
-// Link is one connection to a neighbor. It is up from the first answered probe, while its detector says Alive.
+// Link is one connection to a neighbor. It is up from the first answered probe, while its detector says Alive and the peer hears its probes.
 type Link struct {
 	table    *Table
 	peer     ids.Router
@@ -37,6 +38,10 @@ type Link struct {
 	peerIncarnation ids.Incarnation
 	// probedAt is when the last probe was sent.
 	probedAt clock.Instant
+	// answerDueAt is when the oldest probe since the last answer is overdue although the peer is heard, or 0.
+	answerDueAt clock.Instant
+	// hasLostProbe says that answerDueAt has passed, so the link may work in one direction only.
+	hasLostProbe bool
 	// isUp and roundTrip are the values that the controllers were told.
 	isUp      bool
 	roundTrip time.Duration
@@ -51,6 +56,10 @@ func (l *Link) sendHeartbeat(probe, answer clock.Instant) {
 
 func (l *Link) sendProbe(now clock.Instant) {
 	l.probedAt = now
+	if l.answerDueAt == 0 {
+		l.answerDueAt = now.Add(3 * l.detector.Latency.Timeout(edgeTimers.MinMargin))
+		l.table.Timers.ScheduleBy(&l.timer, l.answerDueAt)
+	}
 	l.sendHeartbeat(max(now, 1), 0)
 }
 
@@ -61,6 +70,8 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 	}
 	if answer := clock.Instant(binary.BigEndian.Uint64(payload[16:])); answer != 0 {
 		l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
+		l.answerDueAt = 0
+		l.hasLostProbe = false
 	}
 }
 
@@ -71,6 +82,7 @@ func (l *Link) checkLiveness(now clock.Instant) {
 	if l.detector.Check(now) {
 		l.sendProbe(now)
 	}
+	l.checkAnswer(now)
 	if l.detector.State() == liveness.Dead {
 		l.table.Remove(now, l)
 		return
@@ -78,10 +90,21 @@ func (l *Link) checkLiveness(now clock.Instant) {
 	l.updateState(now)
 }
 
+// checkAnswer repeats a probe that is overdue. After a pause of this process the answer may wait in the socket.
+func (l *Link) checkAnswer(now clock.Instant) {
+	if l.answerDueAt == 0 || now < l.answerDueAt {
+		return
+	}
+	wasPaused := now.Sub(l.answerDueAt) > edgeTimers.MinMargin || l.table.Timers.ExtendWait(now, l.probedAt) > now
+	l.hasLostProbe = l.hasLostProbe || !wasPaused
+	l.answerDueAt = 0
+	l.sendProbe(now)
+}
+
 // updateState schedules the next check, and reports a change to the handler.
 func (l *Link) updateState(now clock.Instant) {
-	l.table.Timers.Schedule(&l.timer, l.detector.Deadline())
-	isUp := l.detector.State() == liveness.Alive && l.detector.Latency.HasSample()
+	l.table.Timers.Schedule(&l.timer, min(l.detector.Deadline(), cmp.Or(l.answerDueAt, clock.Never)))
+	isUp := l.detector.State() == liveness.Alive && l.detector.Latency.HasSample() && !l.hasLostProbe
 	roundTrip := l.detector.Latency.Minimum()
 	hasMoved := isUp && (roundTrip-l.roundTrip).Abs() > max(3*time.Millisecond, l.roundTrip/4)
 	if isUp != l.isUp || hasMoved {
