@@ -95,7 +95,7 @@ func growStack() {
 	runtime.KeepAlive(&padding)
 }
 
-// handleInput is called by the poller's goroutine when a socket has an event and the process is not busy.
+// handleInput is called by the poller's goroutine when a socket has an event and the process is not busy, or when a tick is late.
 func (l *loop) handleInput() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -128,6 +128,10 @@ func (l *loop) work(minPriority Priority) {
 		l.runTask(now, queue.pop())
 	}
 	l.workerCount--
+	if l.isBusy {
+		// While the collector marks on idle processors, Go serves descriptors at once but timers only every 20 ms.
+		l.poller.setWatchdog(2 * tickInterval)
+	}
 	// A remaining worker may be the poller's goroutine, and stay inside a task.
 	if l.isBusy || l.workerCount > 0 || l.selectQueue(Normal) != nil {
 		l.wakeBy(now.Add(tickInterval))

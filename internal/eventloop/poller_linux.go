@@ -16,9 +16,11 @@ const (
 
 // poller holds the loop's sockets in an edge-triggered epoll instance. Its methods require the loop's mutex.
 type poller struct {
-	// socketEpoll is the only member of wakeEpoll, for which Go's poller waits. Go cannot stop
+	// socketEpoll and watchdog are the members of wakeEpoll, for which Go's poller waits. Go cannot stop
 	// watching a descriptor, so only this indirection lets input arrive without waking a thread.
 	socketEpoll, wakeEpoll int
+	// watchdog is a timerfd.
+	watchdog int
 	// sockets is indexed by descriptor.
 	sockets []*Socket
 	events  [128]unix.EpollEvent
@@ -28,12 +30,15 @@ type poller struct {
 func startPoller(handleInput func()) (*poller, error) {
 	socketEpoll, socketErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeEpoll, wakeErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	err := errors.Join(socketErr, wakeErr)
+	watchdog, watchdogErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	err := errors.Join(socketErr, wakeErr, watchdogErr)
 	if err == nil {
-		err = errors.Join(unix.SetNonblock(wakeEpoll, true), unix.EpollCtl(wakeEpoll, unix.EPOLL_CTL_ADD, socketEpoll, &unix.EpollEvent{Events: unix.EPOLLIN}))
+		err = errors.Join(unix.SetNonblock(wakeEpoll, true), unix.EpollCtl(wakeEpoll, unix.EPOLL_CTL_ADD, socketEpoll, &unix.EpollEvent{Events: unix.EPOLLIN}),
+			unix.EpollCtl(wakeEpoll, unix.EPOLL_CTL_ADD, watchdog, &unix.EpollEvent{Events: unix.EPOLLIN}))
 	}
 	if err != nil {
 		_ = unix.Close(socketEpoll)
+		_ = unix.Close(watchdog)
 		_ = unix.Close(wakeEpoll)
 		return nil, os.NewSyscallError("epoll", err)
 	}
@@ -41,6 +46,7 @@ func startPoller(handleInput func()) (*poller, error) {
 	// This fails if Go's poller has refused the descriptor.
 	if err := file.SetReadDeadline(time.Time{}); err != nil {
 		_ = unix.Close(socketEpoll)
+		_ = unix.Close(watchdog)
 		return nil, errors.Join(err, file.Close())
 	}
 	// The only error is that of a nil file, and Read fails only after Close.
@@ -51,7 +57,7 @@ func startPoller(handleInput func()) (*poller, error) {
 			return false
 		})
 	}()
-	return &poller{socketEpoll: socketEpoll, wakeEpoll: wakeEpoll}, nil
+	return &poller{socketEpoll: socketEpoll, wakeEpoll: wakeEpoll, watchdog: watchdog}, nil
 }
 
 func (p *poller) setNotifying(isNotifying bool) {
@@ -61,6 +67,13 @@ func (p *poller) setNotifying(isNotifying bool) {
 	}
 	// Changing a member allocates nothing, so it cannot fail.
 	_ = unix.EpollCtl(p.wakeEpoll, unix.EPOLL_CTL_MOD, p.socketEpoll, &event)
+}
+
+// setWatchdog calls handleInput after delay, and replaces any earlier call.
+func (p *poller) setWatchdog(delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	// The call does not block, and fails only for invalid arguments. See callSocket for why it is raw.
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.watchdog), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 func (p *poller) add(socket *Socket) error {

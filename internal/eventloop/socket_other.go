@@ -5,6 +5,7 @@ package eventloop
 import (
 	"errors"
 	"net"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
@@ -21,5 +22,6 @@ func (*Socket) DiscardOnClose()      {}
 
 type poller struct{}
 
-func (*poller) poll(func(*Task))  {}
-func (*poller) setNotifying(bool) {}
+func (*poller) poll(func(*Task))          {}
+func (*poller) setNotifying(bool)         {}
+func (*poller) setWatchdog(time.Duration) {}
