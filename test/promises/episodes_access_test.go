@@ -29,7 +29,7 @@ func (c *cluster) loadTarget(target *sdk.Client) *sdk.Client {
 	openOrFail := func(open func() net.Conn) (connection net.Conn) {
 		c.requireNoError(waitUntil(convergenceTimeout, func() error {
 			if connection = open(); connection == nil {
-				return fmt.Errorf("%s cannot dial", target.Name())
+				return fmt.Errorf("%s cannot dial: %s", target.Name(), c.performDial(target, echoService).Message)
 			}
 			return nil
 		}))

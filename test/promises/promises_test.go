@@ -77,6 +77,10 @@ func runSeed(t *testing.T, seed uint64) {
 		c.startRelays()
 	}
 	c.requireNoError(waitUntil(convergenceTimeout, c.checkHealth))
+	if *outputDirectory != "" {
+		// A run that ends early needs its record most.
+		defer c.saveHistory()
+	}
 	defer c.workers.Wait()
 	defer c.stopWorkload()
 	c.startRoleWorkload()
@@ -131,16 +135,19 @@ func (c *cluster) checkNoCircuits() error {
 	return nil
 }
 
+func (c *cluster) saveHistory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	content, err := json.Marshal(&c.history)
+	c.requireNoError(err)
+	c.requireNoError(os.WriteFile(c.resolvePath("history.json"), content, 0o600))
+}
+
 func (c *cluster) reportVerdicts() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.Duration = c.readClock()
 	c.t.Logf("duration=%s excluded_time=%s", c.Duration, c.measureExcludedTime())
-	if *outputDirectory != "" {
-		content, err := json.Marshal(&c.history)
-		c.requireNoError(err)
-		c.requireNoError(os.WriteFile(c.resolvePath("history.json"), content, 0o600))
-	}
 	c.t.Logf("limit=%s faults=%d writes=%d reads=%d logins=%d dials=%d streams=%d revocations=%d recoveries=%d", c.Limit,
 		len(c.Faults), len(c.Writes), len(c.Reads), len(c.Logins), len(c.Dials), len(c.Streams), len(c.Revocations), len(c.Recoveries))
 	for _, v := range verifyHistory(&c.history) {
