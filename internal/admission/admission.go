@@ -21,6 +21,9 @@ const (
 	creditPerProcessor = 4
 	// maxRankDelay bounds how much earlier a caller must come to rank with one that has a shorter timeout.
 	maxRankDelay = 10 * time.Second
+	// Longer rounds than maxCreditInterval admit more callers in proportion. That is 100 a second for each processor,
+	// which cannot be what makes the rounds long. Otherwise the application's other work would starve its dials.
+	maxCreditInterval = 40 * time.Millisecond
 	// graceRounds covers an exchange in which every hop is as late as this process.
 	graceRounds = 16
 	// recentRounds applies to the last or the present round alone, because the mean takes many rounds to rise.
@@ -145,10 +148,11 @@ func (g *gate) runRounds() {
 		g.lastRound = g.measuredAt.Sub(g.startedAt)
 		g.meanRound += (min(g.lastRound, 4*g.meanRound+outlierMargin) - g.meanRound) / 4
 		g.startedAt = g.measuredAt
-		for g.admittedCount = 0; g.admittedCount < g.roundCredit && g.waiters.Deadline() != clock.Never; g.admittedCount++ {
+		credit := max(g.roundCredit, int(time.Duration(g.roundCredit)*g.meanRound/maxCreditInterval))
+		for g.admittedCount = 0; g.admittedCount < credit && g.waiters.Deadline() != clock.Never; g.admittedCount++ {
 			g.waiters.FireNext(clock.Never)
 		}
-		isRunning = g.admittedCount == g.roundCredit
+		isRunning = g.admittedCount >= g.roundCredit
 		g.isRunning = isRunning
 		g.mutex.Unlock()
 	}

@@ -150,3 +150,19 @@ func TestGraceFollowsLateness(t *testing.T) {
 		}
 	})
 }
+
+func TestLongRoundsAdmitMoreCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTestGate(1)
+		g.meanRound = 3 * maxCreditInterval
+		g.measuredAt = time.Now()
+		g.startCallers(t.Context(), 0, 1, 2, 3, 4, 5)
+		g.expectAdmitted(t, 1)
+		time.Sleep(3 * maxCreditInterval)
+		g.endRound()
+		g.expectAdmitted(t, 2, 3, 4)
+		g.endRound()
+		g.expectAdmitted(t, 5)
+		g.endRound()
+	})
+}
