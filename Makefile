@@ -24,13 +24,14 @@ demo: build
 
 # Fault tests assert real deadlines, so compilation ends first and only two packages run at once.
 # go list compiles without linking: every test executable at once would take gigabytes of disk.
-# The promise check runs alone: it fails if it gets no CPU for half of its run.
+# The promise check runs alone: it fails if it gets no CPU for half of its run, as it does on 2 cores under the race detector.
 # The data plane's simulation has one goroutine, and runs ten times as many seeds without the race detector.
 test:
 	go list -race -test -export ./... > /dev/null
 	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /dataplane/simulation)
 	go test -count 1 ./internal/dataplane/simulation
-	go test -race -count 1 -timeout 30m ./test/promises
+	go test -race -count 1 -timeout 30m -skip '^TestPromises$$' ./test/promises
+	go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
 
 lint: bin/golangci-lint
 	go vet ./...
