@@ -214,11 +214,6 @@ func ParseSession(encoded string) (Session, error) {
 // call CheckExpiry and compare PublicKey with the key that the bearer proved.
 // The error is UNKNOWN_KEY if resolveKey returns nil, else UNAUTHENTICATED.
 func VerifySession(encoded, clusterID string, resolveKey KeyResolver) (Session, error) {
-	return Verifier(verifyStatement).VerifySession(encoded, clusterID, resolveKey)
-}
-
-// VerifySession is like the function VerifySession.
-func (verify Verifier) VerifySession(encoded, clusterID string, resolveKey KeyResolver) (Session, error) {
 	session, err := ParseSession(encoded)
 	if err != nil {
 		return Session{}, err
@@ -232,7 +227,7 @@ func (verify Verifier) VerifySession(encoded, clusterID string, resolveKey KeyRe
 	}
 	separator := strings.LastIndexByte(encoded, '.')
 	signature, err := sessionParser.DecodeSegment(encoded[separator+1:])
-	if err != nil || !verify(publicKey, []byte(encoded[:separator]), signature) {
+	if err != nil || !VerifySignature(publicKey, []byte(encoded[:separator]), signature) {
 		return Session{}, apierror.New(apierror.Unauthenticated, "session token has an invalid signature")
 	}
 	return session, nil

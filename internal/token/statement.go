@@ -35,14 +35,6 @@ func encodeStatement(domain, clusterID string, suffix []byte, fields ...uint64) 
 	return append(statement, suffix...)
 }
 
-// Verifier accepts exactly the signatures that ed25519.Verify does, and is false for a key of the wrong size.
-// A controller has a faster one, which the SDK need not link.
-type Verifier func(publicKey ed25519.PublicKey, message, signature []byte) bool
-
-func verifyStatement(publicKey ed25519.PublicKey, statement, signature []byte) bool {
-	return len(publicKey) == ed25519.PublicKeySize && ed25519.Verify(publicKey, statement, signature)
-}
-
 // SignBeacon returns a beacon for the cluster time now.
 func SignBeacon(key SigningKey, clusterID string, now time.Time) *wirev1.Beacon {
 	beacon := &wirev1.Beacon{TimeMs: now.UnixMilli(), ControllerId: uint32(key.ID.Controller), KeyId: key.ID.Key}
@@ -52,7 +44,7 @@ func SignBeacon(key SigningKey, clusterID string, now time.Time) *wirev1.Beacon 
 
 // VerifyBeacon reports whether publicKey signed beacon.
 func VerifyBeacon(publicKey ed25519.PublicKey, clusterID string, beacon *wirev1.Beacon) bool {
-	return verifyStatement(publicKey, encodeBeacon(clusterID, beacon), beacon.GetSignature())
+	return VerifySignature(publicKey, encodeBeacon(clusterID, beacon), beacon.GetSignature())
 }
 
 func encodeBeacon(clusterID string, beacon *wirev1.Beacon) []byte {
@@ -67,8 +59,8 @@ func SignLogin(key ed25519.PrivateKey, clusterID string, routerID ids.Router, be
 }
 
 // VerifyLogin reports whether signature is publicKey's SignLogin. It does not verify beacon.
-func (verify Verifier) VerifyLogin(publicKey ed25519.PublicKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon, signature []byte) bool {
-	return verify(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
+func VerifyLogin(publicKey ed25519.PublicKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon, signature []byte) bool {
+	return VerifySignature(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
 }
 
 // The proof covers the beacon's signature, which nobody can predict. A router
@@ -84,7 +76,7 @@ func SignDiskCounter(key ed25519.PrivateKey, clusterID string, counter *wirev1.D
 
 // VerifyDiskCounter reports whether publicKey signed counter.
 func VerifyDiskCounter(publicKey ed25519.PublicKey, clusterID string, counter *wirev1.DiskCounter) bool {
-	return verifyStatement(publicKey, encodeDiskCounter(clusterID, counter), counter.GetSignature())
+	return VerifySignature(publicKey, encodeDiskCounter(clusterID, counter), counter.GetSignature())
 }
 
 func encodeDiskCounter(clusterID string, counter *wirev1.DiskCounter) []byte {
@@ -99,7 +91,7 @@ func SignClusterEpoch(key ed25519.PrivateKey, clusterID string, epoch *wirev1.Cl
 
 // VerifyClusterEpoch reports whether publicKey signed epoch.
 func VerifyClusterEpoch(publicKey ed25519.PublicKey, clusterID string, epoch *wirev1.ClusterEpoch) bool {
-	return verifyStatement(publicKey, encodeClusterEpoch(clusterID, epoch), epoch.GetSignature())
+	return VerifySignature(publicKey, encodeClusterEpoch(clusterID, epoch), epoch.GetSignature())
 }
 
 func encodeClusterEpoch(clusterID string, epoch *wirev1.ClusterEpoch) []byte {
@@ -113,7 +105,7 @@ func SignListener(key ed25519.PrivateKey, clusterID, service string, binding ids
 
 // VerifyListener reports whether signature is publicKey's SignListener.
 func VerifyListener(publicKey ed25519.PublicKey, clusterID, service string, binding ids.Binding, handshakeKey, signature []byte) bool {
-	return verifyStatement(publicKey, encodeListener(clusterID, service, binding, handshakeKey), signature)
+	return VerifySignature(publicKey, encodeListener(clusterID, service, binding, handshakeKey), signature)
 }
 
 func encodeListener(clusterID, service string, binding ids.Binding, handshakeKey []byte) []byte {
@@ -127,5 +119,5 @@ func SignHandshake(key ed25519.PrivateKey, clusterID string, transcript []byte) 
 
 // VerifyHandshake reports whether signature is publicKey's SignHandshake.
 func VerifyHandshake(publicKey ed25519.PublicKey, clusterID string, transcript, signature []byte) bool {
-	return verifyStatement(publicKey, encodeStatement(handshakeDomain, clusterID, transcript), signature)
+	return VerifySignature(publicKey, encodeStatement(handshakeDomain, clusterID, transcript), signature)
 }

@@ -109,7 +109,7 @@ func TestStatementsCoverEveryField(t *testing.T) {
 	counter, epoch := &wirev1.DiskCounter{ControllerId: 1, RaftId: 2, Counter: 3}, &wirev1.ClusterEpoch{Number: 1, Id: []byte("id"), SignerId: 2}
 	SignDiskCounter(key, testCluster, counter)
 	SignClusterEpoch(key, testCluster, epoch)
-	if !VerifyBeacon(publicKey, testCluster, beacon) || !Verifier(verifyStatement).VerifyLogin(publicKey, testCluster, 4, beacon, proof) ||
+	if !VerifyBeacon(publicKey, testCluster, beacon) || !VerifyLogin(publicKey, testCluster, 4, beacon, proof) ||
 		!VerifyDiskCounter(publicKey, testCluster, counter) || !VerifyClusterEpoch(publicKey, testCluster, epoch) {
 		t.Fatal("a valid statement was refused")
 	}
@@ -119,8 +119,8 @@ func TestStatementsCoverEveryField(t *testing.T) {
 		"beacon with another key":   VerifyBeacon(publicKey, testCluster, merge(beacon, &wirev1.Beacon{KeyId: 9})),
 		"missing beacon":            VerifyBeacon(publicKey, testCluster, nil),
 		"missing public key":        VerifyBeacon(nil, testCluster, beacon),
-		"login at another router":   Verifier(verifyStatement).VerifyLogin(publicKey, testCluster, 5, beacon, proof),
-		"login with a later beacon": Verifier(verifyStatement).VerifyLogin(publicKey, testCluster, 4, SignBeacon(testSigningKey, testCluster, testTime.Add(time.Second)), proof),
+		"login at another router":   VerifyLogin(publicKey, testCluster, 5, beacon, proof),
+		"login with a later beacon": VerifyLogin(publicKey, testCluster, 4, SignBeacon(testSigningKey, testCluster, testTime.Add(time.Second)), proof),
 		"greater counter":           VerifyDiskCounter(publicKey, testCluster, merge(counter, &wirev1.DiskCounter{Counter: 4})),
 		"counter of another member": VerifyDiskCounter(publicKey, testCluster, merge(counter, &wirev1.DiskCounter{ControllerId: 4})),
 		"counter of another raft":   VerifyDiskCounter(publicKey, testCluster, merge(counter, &wirev1.DiskCounter{RaftId: 4})),

@@ -29,7 +29,7 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if err := a.verifyBeacon(state, request.Beacon); err != nil {
 		return nil, err
 	}
-	if !VerifySignature.VerifyLogin(request.Device.PublicKey, a.clusterID, routerID, request.Beacon, request.Signature) {
+	if !token.VerifyLogin(request.Device.PublicKey, a.clusterID, routerID, request.Beacon, request.Signature) {
 		return nil, state.NewError(apierror.Unauthenticated, "the login signature of identity %q is invalid", identity.Name)
 	}
 	reply, err := a.issueSession(state, &identity, request)

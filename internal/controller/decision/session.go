@@ -35,7 +35,7 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 	digest := digestSession(identity, encoded)
 	cached, found := a.sessions.get(identity.ID, digest)
 	if !found || token.KeyPrefix(state.resolveKey(cached.signer)) != cached.signerPrefix {
-		session, err := VerifySignature.VerifySession(encoded, a.clusterID, state.resolveKey)
+		session, err := token.VerifySession(encoded, a.clusterID, state.resolveKey)
 		if err != nil {
 			return cachedSession{}, state.AddIndex(err)
 		}

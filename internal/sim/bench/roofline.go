@@ -21,7 +21,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/token"
 )
 
 // These are about the bytes that cross the control connections for one operation, both ways.
@@ -151,7 +151,7 @@ func newBareLogin() func() {
 	publicKey, statement := key.Public().(ed25519.PublicKey), make([]byte, 128)
 	proof := ed25519.Sign(key, statement)
 	return func() {
-		if encrypt(loginByteCount); decision.VerifySignature(publicKey, statement, proof) {
+		if encrypt(loginByteCount); token.VerifySignature(publicKey, statement, proof) {
 			ed25519.Sign(key, statement)
 		}
 	}

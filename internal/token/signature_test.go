@@ -1,4 +1,4 @@
-package decision
+package token
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ func requireStandardVerdict(t *testing.T, publicKey, message, signature []byte) 
 	return isValid
 }
 
-func TestVerifierAgreesWithTheStandardLibraryOnAlteredInput(t *testing.T) {
+func TestVerifySignatureAgreesWithTheStandardLibraryOnAlteredInput(t *testing.T) {
 	entropy := rand.NewChaCha8([32]byte{1})
 	random := rand.New(entropy)
 	for range 100 {
@@ -44,7 +44,7 @@ func TestVerifierAgreesWithTheStandardLibraryOnAlteredInput(t *testing.T) {
 }
 
 // Implementations of Ed25519 differ on points of small order, on their noncanonical encodings, and on an unreduced scalar.
-func TestVerifierAgreesWithTheStandardLibraryOnSmallOrderPoints(t *testing.T) {
+func TestVerifySignatureAgreesWithTheStandardLibraryOnSmallOrderPoints(t *testing.T) {
 	decode := func(text string) []byte {
 		decoded, _ := hex.DecodeString(text)
 		return decoded

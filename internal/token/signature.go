@@ -1,0 +1,17 @@
+package token
+
+import (
+	"crypto/ed25519"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// standardRules makes the library accept what crypto/ed25519 does, also for keys of small order and unusual encodings.
+var standardRules = &voi.Options{Verify: voi.VerifyOptionsStdLib}
+
+// VerifySignature accepts exactly what ed25519.Verify does, and is false for a key of the wrong size. It takes about
+// 60% of that function's time, which would be 40% of a login and 25% of a host's handshake. No private key passes
+// through the library. journal/controller-floors.md and journal/busy-host.md have the figures.
+func VerifySignature(publicKey ed25519.PublicKey, message, signature []byte) bool {
+	return len(publicKey) == ed25519.PublicKeySize && voi.VerifyWithOptions(voi.PublicKey(publicKey), message, signature, standardRules)
+}
