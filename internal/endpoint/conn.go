@@ -19,7 +19,7 @@ func (a Address) String() string { return string(a) }
 // Conn is a Stream with blocking calls. It implements net.Conn, has no goroutine,
 // and is safe for concurrent use. The caller must not hold the Driver's lock.
 type Conn struct {
-	driver *Driver
+	driver *callerLock
 	stream *Stream
 	// writeMutex keeps concurrent writes from interleaving. Lock order: writeMutex, then driver.
 	writeMutex sync.Mutex
@@ -77,7 +77,7 @@ func (c *Conn) wait(direction operation) {
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
 func NewConn(driver *Driver, source *Stream) *Conn {
-	conn := &Conn{driver: driver, stream: source}
+	conn := &Conn{driver: driver.findCallerLock(source), stream: source}
 	source.SetObserver(conn)
 	return conn
 }

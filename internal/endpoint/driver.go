@@ -34,6 +34,8 @@ type Driver struct {
 	batch         *transport.Batch
 	isBatchPooled bool
 	isClosed      bool
+	// callerLocks grows to at most callerLockCount entries.
+	callerLocks []*callerLock
 	// recordHold, which a benchmark sets, gets the duration of each hold of the lock.
 	recordHold func(time.Duration)
 }
