@@ -55,20 +55,30 @@ func (p *pacerTest) finish(lateness time.Duration) {
 }
 
 func TestBurstRunsInOrderAtTheRate(t *testing.T) {
-	const periodCount = 100
-	for _, lateness := range []time.Duration{0, period / 2} {
+	const waitingCount = 800
+	for _, lateness := range []time.Duration{0, burstDuration / 2} {
 		test := newPacerTest()
-		for index := range (periodCount + 1) * periodCredit {
+		for index := range burstSize + waitingCount {
 			test.start(1, 1, index)
 		}
-		if count := test.pacer.CountWaiting(1); count != periodCount*periodCredit {
-			t.Errorf("waiting_count=%d, expected %d", count, periodCount*periodCredit)
+		if count := test.pacer.CountWaiting(1); count != waitingCount {
+			t.Errorf("waiting_count=%d, expected %d", count, waitingCount)
 		}
 		test.finish(lateness)
-		elapsed := slices.Max(test.startTimes).Sub(1)
-		if !slices.IsSorted(test.indexes) || len(test.indexes) != (periodCount+1)*periodCredit || elapsed < (periodCount-1)*period || elapsed > (periodCount+1)*period {
-			t.Errorf("lateness=%s: %d operations took %s, in the order %v", lateness, len(test.indexes), elapsed, test.indexes)
+		excess := slices.Max(test.startTimes).Sub(1) - waitingCount*spacing
+		if !slices.IsSorted(test.indexes) || len(test.indexes) != burstSize+waitingCount || excess < 0 || excess > lateness {
+			t.Errorf("lateness=%s: %d operations took %s too long, in the order %v", lateness, len(test.indexes), excess, test.indexes)
 		}
+	}
+}
+
+func TestIdleIdentitiesAreForgotten(t *testing.T) {
+	test := newPacerTest()
+	for index := range 1000 {
+		test.start(clock.Instant(index)*clock.Instant(time.Millisecond), ids.Identity(index), index)
+	}
+	if count := len(test.pacer.paidUntil); count > burstSize {
+		t.Errorf("entry_count=%d, expected at most %d", count, burstSize)
 	}
 }
 
@@ -85,7 +95,7 @@ func TestBacklogDoesNotDelayAnotherIdentity(t *testing.T) {
 
 func TestAbandonedOperationsUseNoCredit(t *testing.T) {
 	test := newPacerTest()
-	for range periodCredit {
+	for range burstSize {
 		test.start(1, 1, 0)
 	}
 	for range 1000 {
@@ -93,7 +103,7 @@ func TestAbandonedOperationsUseNoCredit(t *testing.T) {
 	}
 	test.start(1, 1, 1)
 	test.finish(0)
-	if elapsed := slices.Max(test.startTimes).Sub(1); elapsed > period || len(test.indexes) != periodCredit+1 {
-		t.Errorf("%d operations took %s, expected %d within %s", len(test.indexes), elapsed, periodCredit+1, period)
+	if elapsed := slices.Max(test.startTimes).Sub(1); elapsed > spacing || len(test.indexes) != burstSize+1 {
+		t.Errorf("%d operations took %s, expected %d within %s", len(test.indexes), elapsed, burstSize+1, spacing)
 	}
 }

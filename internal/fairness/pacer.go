@@ -1,6 +1,7 @@
 package fairness
 
 import (
+	"maps"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -8,10 +9,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 )
 
-// One identity starts at most periodCredit operations in each period.
 const (
-	period       = 4 * time.Millisecond
-	periodCredit = 8
+	// spacing is the mean time between two operations of one identity.
+	spacing = 500 * time.Microsecond
+	// burstSize operations may start together after a pause.
+	burstSize     = 16
+	burstDuration = burstSize * spacing
 )
 
 // Operation is work that a Pacer starts. It returns false if the work was abandoned meanwhile, and so cost nothing.
@@ -21,9 +24,9 @@ type Operation func(now clock.Instant) (hasStarted bool)
 // other identities find the processors free. It refuses nothing: its owner bounds the backlog.
 type Pacer struct {
 	timers *clock.Queue
-	// startedCounts holds each identity's operations in the period that ends at periodEnd.
-	startedCounts map[ids.Identity]int
-	periodEnd     clock.Instant
+	// paidUntil holds when each identity's operations would end, if each took spacing. Past entries are removed at sweepAt.
+	paidUntil map[ids.Identity]clock.Instant
+	sweepAt   clock.Instant
 	// backlogs holds the identities that have waiting operations. timer is scheduled while it has any.
 	backlogs ordered.Map[ids.Identity, *backlog]
 	timer    clock.Timer
@@ -37,23 +40,26 @@ type backlog struct {
 
 // NewPacer returns a Pacer that starts waiting operations from timers.
 func NewPacer(timers *clock.Queue) *Pacer {
-	pacer := &Pacer{timers: timers, startedCounts: map[ids.Identity]int{}}
+	pacer := &Pacer{timers: timers, paidUntil: map[ids.Identity]clock.Instant{}}
 	pacer.timer.Fire = pacer.startWaiting
 	return pacer
 }
 
 // Start runs operation now, or else once the earlier operations of identity have run and it has credit.
 func (p *Pacer) Start(now clock.Instant, identity ids.Identity, operation Operation) {
-	p.advancePeriod(now)
+	if now >= p.sweepAt {
+		p.sweepAt = now.Add(burstDuration)
+		maps.DeleteFunc(p.paidUntil, func(_ ids.Identity, paidUntil clock.Instant) bool { return paidUntil <= now })
+	}
 	waiting := p.backlogs.Get(identity)
-	if waiting == nil && p.startedCounts[identity] < periodCredit {
+	if waiting == nil && p.findStartTime(identity) <= now {
 		p.run(now, identity, operation)
 		return
 	}
 	if waiting == nil {
 		waiting = &backlog{identity: identity}
 		p.backlogs.Set(identity, waiting)
-		p.timers.ScheduleBy(&p.timer, p.periodEnd)
+		p.timers.ScheduleBy(&p.timer, p.findStartTime(identity))
 	}
 	waiting.operations = append(waiting.operations, operation)
 }
@@ -66,27 +72,20 @@ func (p *Pacer) CountWaiting(identity ids.Identity) int {
 	return 0
 }
 
-func (p *Pacer) advancePeriod(now clock.Instant) {
-	if now < p.periodEnd && p.periodEnd != 0 {
-		return
-	}
-	clear(p.startedCounts)
-	// A timer that is late by less than a period does not lower the rate.
-	if p.periodEnd = p.periodEnd.Add(period); p.periodEnd <= now {
-		p.periodEnd = now.Add(period)
-	}
+// findStartTime returns the earliest time of the next operation of identity.
+func (p *Pacer) findStartTime(identity ids.Identity) clock.Instant {
+	return p.paidUntil[identity].Add(spacing - burstDuration)
 }
 
 func (p *Pacer) run(now clock.Instant, identity ids.Identity, operation Operation) {
 	if operation(now) {
-		p.startedCounts[identity]++
+		p.paidUntil[identity] = max(p.paidUntil[identity], now).Add(spacing)
 	}
 }
 
 func (p *Pacer) startWaiting(now clock.Instant) {
-	p.advancePeriod(now)
 	for _, waiting := range p.backlogs.CloneValues() {
-		for len(waiting.operations) > 0 && p.startedCounts[waiting.identity] < periodCredit {
+		for len(waiting.operations) > 0 && p.findStartTime(waiting.identity) <= now {
 			operation := waiting.operations[0]
 			waiting.operations[0] = nil
 			waiting.operations = waiting.operations[1:]
@@ -94,9 +93,8 @@ func (p *Pacer) startWaiting(now clock.Instant) {
 		}
 		if len(waiting.operations) == 0 {
 			p.backlogs.Delete(waiting.identity)
+		} else {
+			p.timers.ScheduleBy(&p.timer, p.findStartTime(waiting.identity))
 		}
-	}
-	if p.backlogs.Len() > 0 {
-		p.timers.Schedule(&p.timer, p.periodEnd)
 	}
 }
