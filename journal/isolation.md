@@ -9,14 +9,18 @@ All runs here are `holdfast-sim bench isolation` for 3 to 6 s, once each unless 
 The echo passes six processes each way. Times are in ms. Identical builds gave a p99 between 13 and 34 in the `receive` flood, so small differences mean nothing.
 The causes were found by printing the slowest sample of each quarter of a second.
 
-## Four causes
+## Causes
 
 | Cause | Evidence | Change | Echo p50 / p99, before | After |
 |---|---|---|---|---|
 | Each hop kept its target of 9 ms, and as much again where it took a busy processor for foreign traffic | The delay followed the limit: 54 / 85 without a bound, 10 / 38 at 256 KB, 4.8 / 21 at 64 KB, 3.4 / 19 at 16 KB | A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus 32 KiB | `send`: 46 / 86 | 2.6 to 4.2 / 10 to 14 |
 | Linux tries every even port before an odd one | The `dial` flood stopped at 14,100 connections in every run, with a pause of 860 ms. Half of the range is 14,116 | `IP_LOCAL_PORT_RANGE` on a host's sockets | `dial`: 3.2 / 474 | 2.0 / 7.0, with the next change |
-| One identity's burst of opens took every processor, in the host and in the server behind it | A steady 45 to 57 ms for a connect, before that pause | A host offers one identity 8 new streams in 4 ms, and a router relays its requests at that pace | `dial`, slowest connect of a quarter second: 45 to 57 | 4 to 14 |
+| One identity's burst of opens took every processor, in the host and in the server behind it | A steady 45 to 57 ms for a connect, before that pause | A host offers one identity 2,000 new streams a second, and a router relays its requests at that pace | `dial`, slowest connect of a quarter second: 45 to 57 | 4 to 14 |
 | The kernel's descriptor table doubles, and waits for an RCU grace period each time | In the `open` flood, pauses of 35 to 72 ms at doubling intervals | Servers grow the table at start | `open`, connect p99: 53 | 20 |
+| Hundreds of one identity's goroutines queued for the host's lock | With a log of every wait over 4 ms, the lock's were up to 23 ms at the start of a download flood. On 32 cores those floods were as bad as on 6. | One goroutine of each identity waits for the lock at a time | `receive`, p99: 21; 66. `unread-download`: 35; 43 | 17; 19. 22; 34 |
+| A stream buffered three congestion windows, whatever its peer or its account let it send | 68 of the host's 102 MB were send buffers | The buffer follows the least of the three limits | Host's RSS in those floods, MiB: 175; 240 | 130; 180, and with the turns 117; 130. No change in latency by itself. |
+
+The pace was first 8 operations in each 4 ms. Even spacing gave an echo p99 of 6.5 and 8.9 in the `open` flood, where groups gave 10 and 11.
 
 ## What the ceiling costs
 
@@ -38,9 +42,10 @@ The price of the exception: a neighbor that has been silent for over a minute fi
 | Pacing opens at the ingress | Not built. It would also pace the resumption of a gateway's streams. The host can tell a new stream from a resumed one. |
 | No growth of a congestion window behind a queue of the account's own, or beyond its share of the account's limit | The host's RSS fell from 175 to between 141 and 163 MiB, and the latency did not change |
 | 1 MiB in flight for an account, instead of 7 | Half the RSS and half the goodput, and the same burst at the start |
+| Taking the event loop off its tick during a bulk transfer | I expected the tick to limit a shared hop to 200 Mbit/s. With every process forced onto it, goodput was 730 Mbit/s, and 800 with the change. |
 
 ## What remains
 
 On shared cores the `send` flood still keeps 4.4 of 6 busy, and each of the echo's twelve wake-ups may wait for one. The slowest samples of the download floods fall in their first half second,
 when the server fills hundreds of socket buffers and the host's heap grows from 10 to 100 MB through five collections.
-In the `bind` flood a third of all CPU was the flooding client's own, which looked at all its listeners after each event.
+In the `bind` flood a third of all CPU was the flooding client's own, which looked at all its listeners after each event. 2459ef8 fixed that.
