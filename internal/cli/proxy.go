@@ -15,6 +15,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/descriptors"
+	"github.com/wirrin-logistics/holdfast/internal/processors"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -47,6 +48,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("service", "socks5")
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
+		go processors.FollowLoad(ctx)
 		descriptors.ReserveTable()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/processors"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -53,6 +54,7 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 		return err
 	}
 	defer running.Close()
+	go processors.FollowLoad(ctx)
 	if config.MetricsAddress == "" {
 		<-ctx.Done()
 		return nil

@@ -2,22 +2,31 @@ package clock
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"strings"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // Now returns CLOCK_BOOTTIME.
-func (System) Now() Instant {
+func (System) Now() Instant { return Instant(readKernelClock(unix.CLOCK_BOOTTIME)) }
+
+// ReadCPUTime returns the CPU time that the process has used.
+func ReadCPUTime() (usedTime time.Duration, isExact bool) {
+	return readKernelClock(unix.CLOCK_PROCESS_CPUTIME_ID), true
+}
+
+// readKernelClock makes a raw call, because an ordinary one wakes the runtime's monitor thread.
+func readKernelClock(clockID uintptr) time.Duration {
 	var reading unix.Timespec
-	// The call is raw, because an ordinary one wakes the runtime's monitor thread.
-	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
-		panic("clock_gettime(CLOCK_BOOTTIME): " + errno.Error())
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
+		panic(fmt.Sprintf("clock_gettime(clock_id=%d): %v", clockID, errno))
 	}
-	return Instant(reading.Nano())
+	return time.Duration(reading.Nano())
 }
 
 // BootID returns the kernel's boot ID. If that is unreadable, every process

@@ -2,7 +2,10 @@
 
 package clock
 
-import "crypto/rand"
+import (
+	"crypto/rand"
+	"time"
+)
 
 var processBootID = rand.Text()
 
@@ -11,3 +14,6 @@ func (System) Now() Instant { return ReadProcessClock() }
 
 // BootID is random for each process, because Now restarts with the process.
 func (System) BootID() string { return processBootID }
+
+// ReadCPUTime returns the CPU time of a process that has kept one core busy.
+func ReadCPUTime() (usedTime time.Duration, isExact bool) { return time.Since(processStart), false }
