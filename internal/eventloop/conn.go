@@ -3,6 +3,7 @@ package eventloop
 import (
 	"io"
 	"net"
+	"time"
 )
 
 // Conn is a stream whose input the loop announces. Write blocks, so no task may call it.
@@ -13,6 +14,8 @@ type Conn interface {
 	Start(priority Priority, handleInput func())
 	// TryRead returns 0 and nil if there is no input. Only handleInput calls it.
 	TryRead(buffer []byte) (int, error)
+	// InputDelay returns for how long the present call of handleInput waited for its turn. Only handleInput calls it.
+	InputDelay() time.Duration
 	// TryWrite returns the count of bytes that it took without blocking.
 	TryWrite(data []byte) (int, error)
 }

@@ -154,6 +154,10 @@ func (l *loop) selectQueue(minPriority Priority) *taskQueue {
 
 // collectReadyTasks queues the sockets before the timers, so that no timeout overtakes the answer that it waits for.
 func (l *loop) collectReadyTasks(now clock.Instant) {
+	// Unless the loop was waiting for input, that may have arrived at any time since the last call.
+	if !l.isBusy {
+		l.collectedAt = now
+	}
 	if l.poller != nil {
 		l.poller.poll(l.recordInput)
 		l.updateMode(now)
@@ -190,6 +194,7 @@ func (l *loop) markReady(task *Task) {
 		return
 	}
 	task.isReady = true
+	task.readyAt = l.collectedAt
 	if !task.isRunning {
 		l.ready[task.priority].push(task)
 	}
@@ -198,6 +203,7 @@ func (l *loop) markReady(task *Task) {
 func (l *loop) runTask(now clock.Instant, task *Task) {
 	task.isReady = false
 	task.isRunning = true
+	task.delay = now.Sub(task.readyAt)
 	l.runningCount++
 	l.startedAt = now
 	l.lastPriority = task.priority

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -113,6 +114,9 @@ func (s *Socket) TryRead(buffer []byte) (int, error) {
 	}
 	return size, nil
 }
+
+// InputDelay implements Conn.
+func (s *Socket) InputDelay() time.Duration { return s.task.delay }
 
 // TryWrite implements Conn.
 func (s *Socket) TryWrite(data []byte) (int, error) {

@@ -1,6 +1,10 @@
 package eventloop
 
-import "github.com/wirrin-logistics/holdfast/internal/clock"
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+)
 
 // Priority selects a Task's queue. The queues take turns, so a few High tasks stay
 // prompt while thousands of Normal ones wait, and neither kind starves the other.
@@ -22,6 +26,9 @@ type Task struct {
 	// isReady says that the task is in the loop's queue, or joins it when isRunning ends.
 	isReady, isRunning bool
 	next               *Task
+	// readyAt is the earliest time at which the task can have become due. delay is the time from then to its last start.
+	readyAt clock.Instant
+	delay   time.Duration
 	// inputWindow is the loop's windowStart at the last input of the task's socket.
 	inputWindow clock.Instant
 }

@@ -32,6 +32,8 @@ const (
 	// A timed acknowledgment holds the count at a probe, and the probe's arrival
 	// in microseconds on the receiver's clock, modulo 2^32.
 	timedAcknowledgmentSize = 8
+	// A late one adds the microseconds before that in which the probe waited for the receiver's CPU.
+	lateAcknowledgmentSize = 12
 )
 
 type chunkHeader struct {

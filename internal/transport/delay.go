@@ -26,6 +26,9 @@ type delaySample struct {
 	wall time.Time
 	// arrivalUs is the probe's arrival on the peer's clock, in microseconds modulo 2^32.
 	arrivalUs uint32
+	// lateness is the time in which the probe and its answer waited for their readers' CPU. That is
+	// no queue of the line: a lower limit would not shorten it, and would only make the batches smaller.
+	lateness queueDelays
 }
 
 func (s *delaySample) roundTrip() time.Duration {
@@ -81,7 +84,7 @@ func (m *delayMeter) measure(sample *delaySample) queueDelays {
 	}
 	m.baseTransitUs = transitUs - uint32(forward.Microseconds())
 	m.latency.Observe(roundTrip)
-	return queueDelays{forward: forward, reverse: total - forward}
+	return queueDelays{forward: max(0, forward-sample.lateness.forward), reverse: max(0, total-forward-sample.lateness.reverse)}
 }
 
 func (m *delayMeter) isLossy(now clock.Instant) bool { return m.lossyUntil != 0 && now < m.lossyUntil }

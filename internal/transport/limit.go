@@ -17,6 +17,8 @@ const (
 	// A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus sharedQueueSize.
 	sharedBytesPerMicrosecond = 625
 	sharedQueueSize           = 32 << 10
+	// lateBytesPerMicrosecond is the rate that such a hop keeps, however long its ends wait for their CPU.
+	lateBytesPerMicrosecond = 2
 
 	// minTargetDelay is the least standing queue that a saturated hop keeps beneath the scheduler.
 	minTargetDelay = 9 * time.Millisecond
@@ -110,11 +112,12 @@ func (l *inFlightLimit) computeAllowedRoundTrip() time.Duration {
 
 // computeCeiling bounds the limit. On a fast hop the queue is the peer's backlog of work, and the target
 // delay is many round trips. Other identities would wait behind it at every hop, so a shared hop keeps next to none.
-func (l *inFlightLimit) computeCeiling(now clock.Instant) int {
-	if !l.sharing.IsShared(now) {
+func (l *inFlightLimit) computeCeiling(sample *delaySample) int {
+	if !l.sharing.IsShared(sample.answeredAt) {
 		return maxLimit
 	}
-	return int(min(sharedQueueSize+l.baseRoundTrip.Microseconds()*sharedBytesPerMicrosecond, maxLimit))
+	lateSize := (sample.lateness.forward + sample.lateness.reverse).Microseconds() * lateBytesPerMicrosecond
+	return int(min(sharedQueueSize+lateSize+l.baseRoundTrip.Microseconds()*sharedBytesPerMicrosecond, maxLimit))
 }
 
 // observe adjusts the limit. readKernel returns false where the kernel's state is not available.
@@ -141,7 +144,7 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	if isClear {
 		size = max(size, sample.inFlight+sample.inFlight>>(doublingRounds-l.clearRounds))
 	}
-	l.size = min(max(l.size, size), l.computeCeiling(sample.answeredAt))
+	l.size = min(max(l.size, size), l.computeCeiling(sample))
 
 	if l.advanceDrain(sample, delays) {
 		l.round = limitRound{startedAt: sample.answeredAt}

@@ -269,6 +269,23 @@ func TestSenderHearsFromPeerOnAThinLine(t *testing.T) {
 	})
 }
 
+func TestWaitForTheReadersCPUIsNotAQueue(t *testing.T) {
+	const wait = 200 * time.Millisecond
+	computeSize := func(lateness queueDelays) int {
+		limit := newInFlightLimit(time.Millisecond)
+		for now := clock.Instant(time.Second); now < clock.Instant(20*time.Second); now = now.Add(wait / 4) {
+			limit.sharing.RecordUse(now, 1)
+			limit.sharing.RecordUse(now, 2)
+			sample := &delaySample{probe: probe{inFlight: limit.size, sentAt: now.Add(-wait)}, answeredAt: now, arrivalUs: toMicroseconds(now), lateness: lateness}
+			limit.observe(sample, func() (kernelState, bool) { return kernelState{}, false })
+		}
+		return limit.size
+	}
+	if late, queued := computeSize(queueDelays{forward: wait}), computeSize(queueDelays{}); late < 256<<10 || queued > 16<<10 {
+		t.Errorf("the limit is %d with a late reader and %d with a queue, expected over 256 KiB and under 16 KiB", late, queued)
+	}
+}
+
 func TestRecoveryFromLossIsNotAQueue(t *testing.T) {
 	const roundTrip = 70 * time.Millisecond
 	computeSize := func(isRetransmitting bool) int {

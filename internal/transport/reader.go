@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +48,7 @@ type reader struct {
 	missing []byte
 	// partialSince is the start of a run of reads that all ended inside a chunk, or 0.
 	partialSince clock.Instant
-	scratch      [timedAcknowledgmentSize]byte
+	scratch      [lateAcknowledgmentSize]byte
 	// payload belongs to the current chunk, or else to the frame that ReadFrame returned last.
 	payload *buffer
 	// lanes holds the incomplete frames, whose sizes add up to laneSize. It is nil until the first fragment.
@@ -142,7 +143,7 @@ func (c *Conn) reservePayload(header chunkHeader) error {
 		}
 		return err
 	}
-	if header.size != probeSize && header.size != acknowledgmentSize && header.size != timedAcknowledgmentSize {
+	if !slices.Contains([]int{probeSize, acknowledgmentSize, timedAcknowledgmentSize, lateAcknowledgmentSize}, header.size) {
 		return fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
 	}
 	r.missing = r.scratch[:header.size]
@@ -181,14 +182,19 @@ func (c *Conn) handleHopChunk(payload []byte) error {
 		c.owed.hasProbe = true
 		c.owed.probeOffset = r.receivedCount.Load()
 		c.owed.probeArrivalUs = toMicroseconds(c.LastReceived())
+		c.owed.probeDelayUs = uint32(c.socket.getInputDelay().Microseconds())
 		c.requestWrite(&r.batch)
 		return nil
 	}
 
 	offset := binary.BigEndian.Uint32(payload)
-	if len(payload) == timedAcknowledgmentSize {
+	if len(payload) >= timedAcknowledgmentSize {
 		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
 			sample := &delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
+			sample.lateness.reverse = c.socket.getInputDelay()
+			if len(payload) == lateAcknowledgmentSize {
+				sample.lateness.forward = time.Duration(binary.BigEndian.Uint32(payload[timedAcknowledgmentSize:])) * time.Microsecond
+			}
 			c.window.limit.observe(sample, c.socket.readKernelState)
 		}
 	}

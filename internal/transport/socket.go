@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
@@ -118,6 +119,14 @@ func (s *socket) readAdopted() bool {
 	input.bytes = input.bytes[:size]
 	s.storeInput(input)
 	return true
+}
+
+// getInputDelay returns for how long the last input may have waited for this process, where that is known.
+func (s *socket) getInputDelay() time.Duration {
+	if s.adopted == nil {
+		return 0
+	}
+	return s.adopted.InputDelay()
 }
 
 func (s *socket) storeInput(input *buffer) {

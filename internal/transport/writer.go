@@ -15,6 +15,8 @@ const (
 	maxInlineWrites = 4
 	// minAcknowledgedSize is the least count of new bytes that a write acknowledges unasked.
 	minAcknowledgedSize = 2 << 10
+	// minReportedDelayUs is the least wait for the CPU that the answer to a probe reports.
+	minReportedDelayUs = 1000
 	// writeFailureGrace is how long ReadFrame may return what arrived before a write failed.
 	writeFailureGrace = time.Second
 )
@@ -49,9 +51,9 @@ type owedAcknowledgment struct {
 	reported uint32
 	// isDue asks for an acknowledgment even if no byte is new.
 	isDue bool
-	// hasProbe says that a probe arrived at probeOffset and probeArrivalUs.
-	hasProbe                    bool
-	probeOffset, probeArrivalUs uint32
+	// hasProbe says that a probe arrived at probeOffset and probeArrivalUs, after it had waited probeDelayUs to be read.
+	hasProbe                                  bool
+	probeOffset, probeArrivalUs, probeDelayUs uint32
 }
 
 // requestWrite requires mutex, as does every method below that does not lock it.
@@ -217,9 +219,16 @@ func (c *Conn) appendAcknowledgment() {
 	received := c.reader.receivedCount.Load()
 	switch {
 	case owed.hasProbe:
-		payload := appendChunk(&c.output, chunkHeader{frameType: frameHop, size: timedAcknowledgmentSize})
+		size := timedAcknowledgmentSize
+		if owed.probeDelayUs >= minReportedDelayUs {
+			size = lateAcknowledgmentSize
+		}
+		payload := appendChunk(&c.output, chunkHeader{frameType: frameHop, size: size})
 		binary.BigEndian.PutUint32(payload, owed.probeOffset)
 		binary.BigEndian.PutUint32(payload[4:], owed.probeArrivalUs)
+		if size == lateAcknowledgmentSize {
+			binary.BigEndian.PutUint32(payload[timedAcknowledgmentSize:], owed.probeDelayUs)
+		}
 		*owed = owedAcknowledgment{reported: owed.probeOffset}
 	case owed.isDue || c.output != nil && received-owed.reported >= minAcknowledgedSize:
 		binary.BigEndian.PutUint32(appendChunk(&c.output, chunkHeader{frameType: frameHop, size: acknowledgmentSize}), received)

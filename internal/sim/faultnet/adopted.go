@@ -52,6 +52,8 @@ func (c adoptedConn) Start(priority eventloop.Priority, handleInput func()) {
 	c.adopted.Load().Start(priority, handleInput)
 }
 
+func (c adoptedConn) InputDelay() time.Duration { return c.adopted.Load().InputDelay() }
+
 // TryRead returns every write that has arrived, as far as buffer holds them.
 func (c adoptedConn) TryRead(buffer []byte) (int, error) {
 	for totalCount := 0; ; {
