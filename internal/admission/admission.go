@@ -21,9 +21,9 @@ const (
 	creditPerProcessor = 4
 	// maxRankDelay bounds how much earlier a caller must come to rank with one that has a shorter timeout.
 	maxRankDelay = 10 * time.Second
-	// Longer rounds than maxCreditInterval admit more callers in proportion. That is 100 a second for each processor,
-	// which cannot be what makes the rounds long. Otherwise the application's other work would starve its dials.
-	maxCreditInterval = 40 * time.Millisecond
+	// A round admits one more caller for each cpuTimePerCredit that the process has used in it. So few cannot be what makes the
+	// rounds long, and other work does not starve them. By the wall clock, a process that gets no CPU would admit everyone.
+	cpuTimePerCredit = 8 * time.Millisecond
 	// graceRounds covers an exchange in which every hop is as late as this process.
 	graceRounds = 16
 	// recentRounds applies to the last or the present round alone, because the mean takes many rounds to rise.
@@ -41,7 +41,8 @@ const (
 type gate struct {
 	roundCredit int
 	// awaitRound returns at the end of a round. One goroutine at a time calls it.
-	awaitRound func()
+	awaitRound  func()
+	readCPUTime func() (time.Duration, bool)
 
 	mutex sync.Mutex
 	// admittedCount counts the callers since the last round.
@@ -57,7 +58,7 @@ type gate struct {
 }
 
 // processGate is global, because the poller and the run queue are.
-var processGate = gate{roundCredit: creditPerProcessor * runtime.GOMAXPROCS(0), awaitRound: awaitRound}
+var processGate = gate{roundCredit: creditPerProcessor * runtime.GOMAXPROCS(0), awaitRound: awaitRound, readCPUTime: clock.ReadCPUTime}
 
 // awaitRound takes the paths of received data: the event loop for frames, and Go's poller and run queue for the rest.
 func awaitRound() {
@@ -142,13 +143,15 @@ func (g *gate) startRounds() {
 // runRounds returns after a round that leaves credit.
 func (g *gate) runRounds() {
 	for isRunning := true; isRunning; {
+		usedBefore, _ := g.readCPUTime()
 		g.awaitRound()
+		usedAfter, _ := g.readCPUTime()
 		g.mutex.Lock()
 		g.measuredAt = time.Now()
 		g.lastRound = g.measuredAt.Sub(g.startedAt)
 		g.meanRound += (min(g.lastRound, 4*g.meanRound+outlierMargin) - g.meanRound) / 4
 		g.startedAt = g.measuredAt
-		credit := max(g.roundCredit, int(time.Duration(g.roundCredit)*g.meanRound/maxCreditInterval))
+		credit := g.roundCredit + int((usedAfter-usedBefore)/cpuTimePerCredit)
 		for g.admittedCount = 0; g.admittedCount < credit && g.waiters.Deadline() != clock.Never; g.admittedCount++ {
 			g.waiters.FireNext(clock.Never)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,12 +18,15 @@ type testGate struct {
 	gate
 	roundEnds chan struct{}
 	admitted  chan int
+	// cpuTime is in nanoseconds.
+	cpuTime atomic.Int64
 }
 
 func newTestGate(roundCredit int) *testGate {
 	g := &testGate{roundEnds: make(chan struct{}), admitted: make(chan int, 100)}
 	g.roundCredit = roundCredit
 	g.awaitRound = func() { <-g.roundEnds }
+	g.readCPUTime = func() (time.Duration, bool) { return time.Duration(g.cpuTime.Load()), true }
 	return g
 }
 
@@ -151,18 +155,19 @@ func TestGraceFollowsLateness(t *testing.T) {
 	})
 }
 
-func TestLongRoundsAdmitMoreCallers(t *testing.T) {
+func TestRoundAdmitsMoreCallersForItsCPUTimeAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTestGate(1)
-		g.meanRound = 3 * maxCreditInterval
-		g.measuredAt = time.Now()
-		g.startCallers(t.Context(), 0, 1, 2, 3, 4, 5)
+		g.startCallers(t.Context(), 0, 1, 2, 3, 4, 5, 6)
 		g.expectAdmitted(t, 1)
-		time.Sleep(3 * maxCreditInterval)
+		g.cpuTime.Add(int64(2 * cpuTimePerCredit))
 		g.endRound()
 		g.expectAdmitted(t, 2, 3, 4)
-		g.endRound()
-		g.expectAdmitted(t, 5)
+		time.Sleep(time.Second)
+		for _, expected := range []int{5, 6} {
+			g.endRound()
+			g.expectAdmitted(t, expected)
+		}
 		g.endRound()
 	})
 }

@@ -45,6 +45,8 @@ type association struct {
 	pathRequestCount int
 	pathBackoff      liveness.Backoff
 
+	// contactAt is when the ingress was last heard.
+	contactAt clock.Instant
 	// expiresAt is when the streams are reset, unless the ingress is heard before.
 	expiresAt clock.Instant
 	audit     auditState
@@ -77,13 +79,9 @@ func (l *Listener) findAssociation(now clock.Instant, header *protocol.Header) *
 
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
+	a.contactAt = now
 	a.expiresAt = now.Add(protocol.AuditTimeout)
 	a.pathBackoff.Reset()
-}
-
-// isInContact reports whether the ingress was heard since its last audit was due, and has not been reported lost since.
-func (a *association) isInContact(now clock.Instant) bool {
-	return a.expiresAt.Sub(now) > protocol.ResumeTimeout
 }
 
 // learnRoutes records the paths of an authentic frame, and returns the route on which it arrived.

@@ -138,6 +138,15 @@ func (a *association) repeatAudit(now clock.Instant) {
 	}
 }
 
+// hastenAudit makes the next audit due now, and not in the background class, unless one is in progress.
+func (a *association) hastenAudit(now clock.Instant) {
+	if a.audit.retryCount == 0 {
+		a.audit.retryCount = 1
+		a.audit.dueAt = now
+		a.scheduleTimer()
+	}
+}
+
 // handleAuditReply also accepts a late answer, since a circuit that the ingress has lost never returns.
 func (a *association) handleAuditReply(now clock.Instant, requestID uint64, reply *wirev1.AuditReply) {
 	a.recordContact(now)

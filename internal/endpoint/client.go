@@ -212,6 +212,11 @@ func (s *Stream) HandleSegment(now clock.Instant, route protocol.Route, flags pr
 		client.handleData(now, stream.Route(route), flags, &envelope)
 	case secure.FormRefusal, secure.FormNotice:
 		client.handleRefusal(now, &envelope)
+	case secure.FormHeld:
+		if client.dial != nil {
+			client.activate().PostponeOpen(now.Add(maxOffloadWait))
+			client.update(now)
+		}
 	default:
 	}
 }
@@ -328,7 +333,7 @@ func (c *clientEnd) getNames() (local, remote string) {
 	return c.target.endpoint.config.Credentials().Name, c.target.service
 }
 
-func (c *clientEnd) selectSilenceLimit(clock.Instant) time.Duration { return clientSilenceLimit }
+func (c *clientEnd) selectSilenceLimit() time.Duration { return clientSilenceLimit }
 
 func (c *clientEnd) getEndpoint() *Endpoint { return c.target.endpoint }
 

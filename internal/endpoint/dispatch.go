@@ -113,7 +113,7 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	found := l.sessions.get(envelope.Stream.Session)
 	switch {
 	case found == nil && envelope.Form == secure.FormHello:
-		l.holdOpen(now, flags, header, envelope.Stream.Session, segment)
+		l.holdOpen(now, flags, header, &envelope, segment)
 	case found == nil:
 		l.closeCircuit(header, errUnknownStream)
 	case found.caller == nil:

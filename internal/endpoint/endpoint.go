@@ -73,6 +73,8 @@ type Endpoint struct {
 	sharing fairness.Sharing
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
+	// lateUntil is until when a new handshake is expected to be late, because the last one was.
+	lateUntil clock.Instant
 }
 
 // New returns an Endpoint whose Trust is not yet valid.

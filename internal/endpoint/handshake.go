@@ -15,6 +15,8 @@ const (
 	// maxHeldSizePerIdentity and maxHeldSize bound the opens that wait for a handshake, in bytes.
 	maxHeldSizePerIdentity = 16 << 20
 	maxHeldSize            = 64 << 20
+	// lateHandshakeWait is the wait for a handshake beyond which its client would time out.
+	lateHandshakeWait = 200 * time.Millisecond
 	// heldOpenOverhead is the memory of a heldOpen without its segment.
 	heldOpenOverhead = 256
 )
@@ -28,6 +30,8 @@ type handshake struct {
 	// heldSize is what opens is charged at.
 	heldSize int32
 	payer    *account
+	// startedAt is when the work was offloaded.
+	startedAt clock.Instant
 
 	// Offloaded work sets the fields below, and reads no other that can change.
 
@@ -46,8 +50,9 @@ type heldOpen struct {
 }
 
 // holdOpen keeps an open of an unknown session until its hello is verified. The client repeats one that is dropped.
-func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, id secure.SessionID, segment []byte) {
+func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, envelope *secure.Envelope, segment []byte) {
 	e := l.endpoint
+	id := envelope.Stream.Session
 	pending := l.handshakes[id]
 	isFirst := pending == nil
 	if isFirst {
@@ -72,6 +77,10 @@ func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *pro
 	} else {
 		held.segment = bytes.Clone(segment)
 		size += int32(len(segment))
+		if isRepeat := envelope.Counter > 1; isRepeat && !isFirst || now < e.lateUntil {
+			// Otherwise the client and its ingress would look for a failure, and add to the load.
+			l.answerOpen(header, []byte{byte(secure.FormHeld)})
+		}
 	}
 	pending.opens = append(pending.opens, held)
 	pending.heldSize += size
@@ -88,6 +97,7 @@ func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *pro
 // start runs the public-key work. Each identity has one handshake running, so a flood delays only its own.
 func (h *handshake) start(now clock.Instant) {
 	l := h.listener
+	h.startedAt = now
 	verifier, trustError := l.endpoint.trust.NewVerifier()
 	clusterTime := l.endpoint.trust.ClusterTime()
 	key, service, segment := l.key, l.service, h.opens[0].segment
@@ -145,6 +155,9 @@ func (h *handshake) finish(now clock.Instant) {
 	l := h.listener
 	payer := h.payer
 	delete(l.handshakes, h.id)
+	if wait := now.Sub(h.startedAt); wait > lateHandshakeWait {
+		l.endpoint.lateUntil = now.Add(wait)
+	}
 	opens := h.opens
 	switch {
 	case l.isClosed || !h.hasRun:

@@ -152,10 +152,10 @@ func (h *hostEnd) getNames() (local, remote string) {
 	return h.listener.config.Service, h.caller.Name()
 }
 
-// selectSilenceLimit waits longer while the ingress is in contact. That would have closed the circuit
-// of a client that is gone, so the client or a router on the way is only short of CPU.
-func (h *hostEnd) selectSilenceLimit(now clock.Instant) time.Duration {
-	if h.association != nil && h.association.isInContact(now) {
+// selectSilenceLimit waits longer if the ingress was heard during the silence. That would close the
+// circuit of a client that is gone, so the client or a router on the way is only short of CPU.
+func (h *hostEnd) selectSilenceLimit() time.Duration {
+	if h.association != nil && h.association.contactAt > h.activate().SilentSince().Add(auditRetryInterval) {
 		return slowClientLimit
 	}
 	return protocol.ResumeTimeout
@@ -169,10 +169,13 @@ func (h *hostEnd) getRoutes() *stream.Routes { return &h.association.routes }
 
 func (h *hostEnd) handleClose() { h.listener.lingeringCount++ }
 
-// handleOverdue asks for a new path once a probe on each known one has failed.
+// handleOverdue asks for a new path once a probe on each known one has failed, and later whether the ingress is alive.
 func (h *hostEnd) handleOverdue(now clock.Instant) {
 	if h.association != nil && h.active != nil && h.activate().PingCount() > 1 && !h.association.routes.IsProvenSince(h.activate().SilentSince()) {
 		h.association.requestPath(now)
+	}
+	if h.association != nil && h.activate().MeasureSilence(now) > auditRetryInterval && h.selectSilenceLimit() != slowClientLimit {
+		h.association.hastenAudit(now)
 	}
 }
 

@@ -1,18 +1,21 @@
 package endpoint
 
 import (
-	"context"
 	"runtime"
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 )
 
-// maxOffloadWait is how long a handshake may wait for a worker and for admission.
-const maxOffloadWait = 2 * time.Second
+const (
+	// maxOffloadWait is how long a handshake may wait for a worker.
+	maxOffloadWait = 2 * time.Second
+	// offloadTurn is how long a worker with a backlog runs before it yields. That is half of
+	// the event loop's turn, so handshakes get a third of a saturated process.
+	offloadTurn = 2 * time.Millisecond
+)
 
 type offloadedJob struct {
 	driver   *Driver
@@ -34,7 +37,7 @@ var processWorkers workerPool
 
 var maxWorkerCount = runtime.GOMAXPROCS(0)
 
-// Offload implements Config.Offload with at most one goroutine for each processor. They yield to established streams.
+// Offload implements Config.Offload with at most one goroutine for each processor. They take turns with established streams.
 func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
 	p := &processWorkers
 	p.mutex.Lock()
@@ -57,16 +60,22 @@ func (p *workerPool) takeJob() (job offloadedJob, isFound bool) {
 	return p.jobs.Pop(), true
 }
 
+// runJobs does not wait for admission. Late handshakes cause repeated opens and probes, which
+// make the rounds longer, so a share that fell with the rounds would keep an overload going.
 func (p *workerPool) runJobs() {
+	yieldedAt := clock.ReadProcessClock()
 	for job, isFound := p.takeJob(); isFound; job, isFound = p.takeJob() {
-		remaining := maxOffloadWait - clock.ReadProcessClock().Sub(job.queuedAt)
-		if remaining > 0 && admission.WaitToContinue(context.Background(), remaining) == nil {
+		wait := clock.ReadProcessClock().Sub(job.queuedAt)
+		if wait < maxOffloadWait {
 			job.work()
 		}
 		job.driver.Lock()
 		job.done(job.driver.now)
 		job.driver.Unlock()
 		// The goroutines that done and Unlock have woken are queued on this processor, and would otherwise wait for the next job.
-		runtime.Gosched()
+		if wait < offloadTurn || clock.ReadProcessClock().Sub(yieldedAt) >= offloadTurn {
+			runtime.Gosched()
+			yieldedAt = clock.ReadProcessClock()
+		}
 	}
 }

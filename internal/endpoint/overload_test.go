@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,10 @@ func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
 		n := newNetwork(t, 1, Config{})
 		client, host := n.connect(DialOptions{})
 		n.run(time.Minute)
-		n.intercept = func(frame *testFrame) bool { return frame.header.Kind == protocol.KindMessage }
+		// A full queue also starves the background class.
+		n.intercept = func(frame *testFrame) bool {
+			return frame.header.Kind == protocol.KindMessage && frame.flags&protocol.FlagBackground == 0
+		}
 		must(host.Write(n.now, []byte("push")))
 		n.run(stallDuration)
 		n.intercept = nil
@@ -91,5 +95,24 @@ func TestOwnLatenessEndsNoStream(t *testing.T) {
 		if n.run(grace); !host.HasEnded() {
 			t.Errorf("%s: the host's stream outlasts its limit and the grace", name)
 		}
+	}
+}
+
+func TestHeldOpenIsRepeatedOnlyWhenItMayHaveBeenDropped(t *testing.T) {
+	const wait = maxOffloadWait - 100*time.Millisecond
+	var n *network
+	n = newNetwork(t, 1, Config{Offload: func(work func(), done func(clock.Instant)) {
+		work()
+		n.schedule(wait, func() { done(n.now) })
+	}})
+	frames := n.capture()
+	client := n.dial(DialOptions{EarlyData: []byte("request")})
+	n.run(wait)
+	// The first repetition draws the notice. Each open takes two routes.
+	if openCount := len(slices.DeleteFunc(*frames, func(frame testFrame) bool { return frame.header.Kind != protocol.KindOpen })); openCount != 4 {
+		t.Errorf("open_count=%d, expected 4", openCount)
+	}
+	if n.run(time.Second); len(n.accepted) != 1 || client.HasEnded() {
+		t.Errorf("accepted_count=%d error=%v, expected one stream", len(n.accepted), client.endError)
 	}
 }

@@ -69,7 +69,7 @@ type side interface {
 	// getNames returns the names of this end and of the other. It needs no lock.
 	getNames() (local, remote string)
 	// selectSilenceLimit returns for how long the peer may leave probes unanswered.
-	selectSilenceLimit(now clock.Instant) time.Duration
+	selectSilenceLimit() time.Duration
 	handleOverdue(now clock.Instant)
 	// handleClose is called once, when Close leaves a stream lingering.
 	handleClose()
@@ -192,7 +192,7 @@ func (s *Stream) handleTimer(now clock.Instant) {
 		return
 	}
 	silence := s.activate().MeasureSilence(now)
-	if !s.HasEnded() && now >= timers.ExtendDeadline(now, now.Add(s.side.selectSilenceLimit(now)-silence)) {
+	if !s.HasEnded() && now >= timers.ExtendDeadline(now, now.Add(s.side.selectSilenceLimit()-silence)) {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}

@@ -26,6 +26,8 @@ const (
 	FormRefusal
 	// FormNotice says that the listener takes no new handshake. It is not authenticated, and promises nothing.
 	FormNotice
+	// FormHeld says that the listener has the open, and that its handshake waits for the CPU. It is not authenticated.
+	FormHeld
 )
 
 // MaxEnvelopeOverhead bounds what an envelope adds to its plaintext, without Handshake.
@@ -48,7 +50,7 @@ type Envelope struct {
 	Stream StreamID
 	// Handshake is set in FormHello and FormReply.
 	Handshake []byte
-	// Counter is the explicit nonce, and starts at 1. FormRefusal and FormNotice have none.
+	// Counter is the explicit nonce, and starts at 1. FormRefusal and the forms after it have none.
 	Counter uint64
 
 	// The next two fields are set by Parse, and alias the segment.
@@ -86,7 +88,7 @@ func (e *Envelope) AppendHeader(buffer []byte) []byte {
 func (e *Envelope) Parse(segment []byte) error {
 	*e = Envelope{}
 	input := cryptobyte.String(segment)
-	isValid := input.ReadUint8((*uint8)(&e.Form)) && e.Form >= FormData && e.Form <= FormNotice
+	isValid := input.ReadUint8((*uint8)(&e.Form)) && e.Form >= FormData && e.Form <= FormHeld
 	if isValid && e.IsOpen() {
 		isValid = input.ReadUint64((*uint64)(&e.Stream.Session)) && input.ReadUint32(&e.Stream.Number)
 	}

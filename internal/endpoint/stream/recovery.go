@@ -159,6 +159,13 @@ func (m *Machine) Excuse(now clock.Instant, timers *clock.Queue) {
 	}
 }
 
+// PostponeOpen repeats no open before deadline, because the listener holds one.
+func (m *Machine) PostponeOpen(deadline clock.Instant) {
+	if m.link == linkOpening {
+		m.recovery.overdueAt = max(m.recovery.overdueAt, deadline)
+	}
+}
+
 // Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
 func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery
