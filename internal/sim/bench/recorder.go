@@ -57,6 +57,8 @@ type window struct {
 	// misses counts the circuits that waited for a dial.
 	misses      timeliness
 	usefulCount atomic.Int64
+	// answeredCount counts the correct answers that arrived in this window, whenever they were due.
+	answeredCount atomic.Int64
 }
 
 // timeliness counts operations, and those of them that were answered within latencyLimit.
@@ -148,6 +150,9 @@ func (o operation) finishFrom(sentAt, answeredAt clock.Instant, err error) {
 	}
 	latency, counts := answeredAt.Sub(sentAt), o.findWindow()
 	o.recorder.latencies.add(latency)
+	if index := int(answeredAt.Sub(o.recorder.startedAt) / windowLength); index >= 0 && index < len(o.recorder.windows) {
+		o.recorder.windows[index].answeredCount.Add(1)
+	}
 	if o.isMiss {
 		o.recorder.missLatencies.add(latency)
 	}

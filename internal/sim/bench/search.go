@@ -163,6 +163,8 @@ type overloadResult struct {
 	// GoodputPerSecond counts correct answers within 500 ms, and GoodputShare divides it by the peak rate.
 	GoodputPerSecond float64 `json:"goodput_per_second"`
 	GoodputShare     float64 `json:"goodput_share"`
+	// AnsweredShare also counts the late answers that arrive during the overload, because a late report is still of use.
+	AnsweredShare float64 `json:"answered_share"`
 	// RecoveryMs runs from the end of the overload until p99 has been within
 	// the limit in every 100 ms window for a second. It is null if that never happens.
 	RecoveryMs *int64 `json:"recovery_ms"`
@@ -183,10 +185,11 @@ func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate 
 	if err != nil {
 		return nil, err
 	}
-	var usefulCount int64
+	var usefulCount, answeredCount int64
 	overloadWindowCount := int(overloadDuration / windowLength)
 	for i := range overloadWindowCount {
 		usefulCount += outcomes.windows[i].usefulCount.Load()
+		answeredCount += outcomes.windows[i].answeredCount.Load()
 	}
 	normal := outcomes.windows[overloadWindowCount:]
 	measured := &overloadResult{
@@ -199,6 +202,7 @@ func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate 
 	}
 	measured.GoodputPerSecond = math.Round(float64(usefulCount) / overloadDuration.Seconds())
 	measured.GoodputShare = math.Round(measured.GoodputPerSecond/peakRate*100) / 100
+	measured.AnsweredShare = math.Round(float64(answeredCount)/overloadDuration.Seconds()/peakRate*100) / 100
 	measured.GeneratorLagP99Ms = outcomes.lags.findPercentile(0.99, outcomes.countAttempted())
 	if offered.statusGap != nil {
 		measured.MaxStatusGapMs = time.Duration(offered.statusGap.Load()).Milliseconds()
