@@ -44,8 +44,10 @@ func (g *Gateway) runStatusLoop() {
 		}
 		for _, slot := range slots {
 			g.sendStatus(slot)
+			// A state from before the connections were listed might lack a router.
+			state := g.authority.ReadState()
 			for _, conn := range slot {
-				conn.checkAuthentication()
+				conn.checkAuthentication(&state)
 			}
 			earlyAt := dueAt.Add(earlyStatusInterval / time.Duration(len(slots)))
 			if earlySlotCount = max(0, earlySlotCount-1); earlySlotCount > 0 {
@@ -152,9 +154,7 @@ func (c *connection) checkLiveness(previousTick clock.Instant) {
 // checkAuthentication disconnects a router that was deleted or has a new key.
 // It also ends a witness-only connection once the key can be checked, because
 // the router repeats its reports only on a new one.
-func (c *connection) checkAuthentication() {
-	// A state from before the connection was accepted might lack its router.
-	state := c.gateway.authority.ReadState()
+func (c *connection) checkAuthentication(state *decision.State) {
 	_, err := state.AuthenticateRouter(c.peer)
 	switch {
 	case err != nil && (state.Status.Ready || c.ingress != nil):
