@@ -142,7 +142,7 @@ type Scheduler struct {
 // New starts workerCount workers.
 func New(workerCount int) *Scheduler {
 	s := newScheduler(clock.ReadProcessClock)
-	s.idleBulkCount = max(1, workerCount/2)
+	s.idleBulkCount = (workerCount + 1) / 2
 	s.startPollProbe()
 	for range workerCount {
 		s.workers.Go(s.runWorker)
