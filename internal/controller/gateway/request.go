@@ -129,7 +129,7 @@ func (r *request) submit(size int) {
 	if r.operation == operationReport {
 		lane = &c.reportLane
 	}
-	if rule.isCheap && size <= maxInlineSize && scheduler.AdmitInline(lane, rule.class, r.arrivedAt) {
+	if rule.isCheap && size <= maxInlineSize && scheduler.AdmitInline(lane, r.arrivedAt) {
 		r.Run(r.batch)
 		return
 	}

@@ -37,11 +37,8 @@ func (u *laneUsage) refresh(now clock.Instant) *laneUsage {
 
 // AdmitInline reports whether the submitter may run a cheap task of lane itself, because the lane
 // is idle and within its budget. It takes no lock. Calls for one lane must not overlap.
-func (s *Scheduler) AdmitInline(lane *Lane, class Class, arrivedAt clock.Instant) bool {
-	budget := s.inlineBudget.Load()
-	// A router sends only a few batches a second, so no budget would bound them. They yield as soon as it falls.
-	mustYield := class.isBulk() && budget < maxInlineBudget
-	if mustYield || lane.unfinishedCount.Load() > 0 || lane.usage.refresh(arrivedAt).inlineCount >= budget {
+func (s *Scheduler) AdmitInline(lane *Lane, arrivedAt clock.Instant) bool {
+	if lane.unfinishedCount.Load() > 0 || lane.usage.refresh(arrivedAt).inlineCount >= s.inlineBudget.Load() {
 		return false
 	}
 	lane.usage.inlineCount++

@@ -158,7 +158,7 @@ func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
 func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 	sim := newSimulation()
 	countInline := func() (count int) {
-		for lane := new(Lane); sim.scheduler.AdmitInline(lane, Dial, 1); {
+		for lane := new(Lane); sim.scheduler.AdmitInline(lane, 1); {
 			count++
 		}
 		return count
@@ -172,13 +172,6 @@ func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 	sim.scheduler.adjustInlineBudget(time.Second)
 	if count := countInline(); count != maxInlineBudget {
 		t.Errorf("after one long poll delay, inline count = %d, expected %d", count, maxInlineBudget)
-	}
-	if !sim.scheduler.AdmitInline(new(Lane), Background, 1) {
-		t.Error("a report is queued although the budget is whole")
-	}
-	sim.scheduler.adjustInlineBudget(2 * maxPollDelay)
-	if sim.scheduler.AdmitInline(new(Lane), Background, 1) || countInline() == 0 {
-		t.Error("after two long poll delays, expected that reports are queued and dials are not")
 	}
 	for range 10 {
 		sim.scheduler.adjustInlineBudget(2 * maxPollDelay)
