@@ -28,6 +28,9 @@ func TestVerifySignatureAgreesWithTheStandardLibraryOnAlteredInput(t *testing.T)
 		_, _ = entropy.Read(message)
 		key := ed25519.NewKeyFromSeed(seed)
 		inputs := [3][]byte{key[ed25519.SeedSize:], message, ed25519.Sign(key, message)}
+		if signature := SignMessage(key, message); !bytes.Equal(signature, inputs[2]) {
+			t.Fatalf("seed=%x message=%x: signature=%x, expected %x", seed, message, signature, inputs[2])
+		}
 		if !requireStandardVerdict(t, inputs[0], inputs[1], inputs[2]) {
 			t.Fatal("a valid signature is refused")
 		}

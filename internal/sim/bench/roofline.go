@@ -152,7 +152,7 @@ func newBareLogin() func() {
 	proof := ed25519.Sign(key, statement)
 	return func() {
 		if encrypt(loginByteCount); token.VerifySignature(publicKey, statement, proof) {
-			ed25519.Sign(key, statement)
+			token.SignMessage(key, statement)
 		}
 	}
 }
