@@ -11,8 +11,8 @@ import (
 
 const (
 	// garbagePerOperation is a little more than the generator allocates for a dial, in bytes.
-	garbagePerOperation = 2 << 10
-	maxGarbageSize      = 16 << 30
+	garbagePerOperation = 3 << 10
+	maxGarbageSize      = 32 << 30
 )
 
 // prepareHeap lets the generator run phases without a collection or a page
@@ -54,4 +54,11 @@ func readAvailableMemory() uint64 {
 		}
 	}
 	return 0
+}
+
+// countCollections returns the number of this process's completed garbage collections.
+func countCollections() int64 {
+	var stats debug.GCStats
+	debug.ReadGCStats(&stats)
+	return stats.NumGC
 }

@@ -76,7 +76,7 @@ func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*se
 	if err != nil {
 		return nil, err
 	}
-	m := &measurement{duration: step.duration}
+	m, collectionCount := &measurement{duration: step.duration}, countCollections()
 	sampling, stopSampling := context.WithCancel(ctx)
 	var sampler errgroup.Group
 	sampler.Go(func() error {
@@ -99,7 +99,7 @@ func (b *benchmark) measureRate(ctx context.Context, offered load, servers []*se
 	b.logger.Info("measured", "offered", math.Round(step.rate), "answered", m.computeRate(), "shed", m.shedCount.Load(), "duration", step.duration,
 		"p50_ms", formatPercentile(m.findPercentile(0.5)), "p99_ms", formatPercentile(m.findPercentile(0.99)),
 		"miss_p99_ms", formatPercentile(m.findMissPercentile(0.99)), "lag_p99_ms", formatPercentile(m.lags.findPercentile(0.99, m.attemptedCount)), "cpu_us", m.computeCPUPerOperation(),
-		"slow_seconds", m.listSlowSeconds())
+		"slow_seconds", m.listSlowSeconds(), "generator_gc_count", countCollections()-collectionCount)
 	return m, nil
 }
 
