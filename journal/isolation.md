@@ -19,6 +19,7 @@ The causes were found by printing the slowest sample of each quarter of a second
 | The kernel's descriptor table doubles, and waits for an RCU grace period each time | In the `open` flood, pauses of 35 to 72 ms at doubling intervals | Servers grow the table at start | `open`, connect p99: 53 | 20 |
 | Hundreds of one identity's goroutines queued for the host's lock | With a log of every wait over 4 ms, the lock's were up to 23 ms at the start of a download flood. On 32 cores those floods were as bad as on 6. | One goroutine of each identity waits for the lock at a time | `receive`, p99: 21; 66. `unread-download`: 35; 43 | 17; 19. 22; 34 |
 | A stream buffered three congestion windows, whatever its peer or its account let it send | 68 of the host's 102 MB were send buffers | The buffer follows the least of the three limits | Host's RSS in those floods, MiB: 175; 240 | 130; 180, and with the turns 117; 130. No change in latency by itself. |
+| A server's heap of 4 MB was collected many times a second | On 32 cores, with four floods side by side for 8 s, three runs each, alternately | A floor of 32 MiB under the live heap, which costs 5 to 20 MiB of RSS under load | Median p99 of `dial`, `send`, `receive`, `unread-download`: 9.9; 12; 12; 12 | 5.8; 7.9; 7.2; 7.1 |
 
 The pace was first 8 operations in each 4 ms. Even spacing gave an echo p99 of 6.5 and 8.9 in the `open` flood, where groups gave 10 and 11.
 
@@ -36,6 +37,7 @@ The price of the exception: a neighbor that has been silent for over a minute fi
 |---|---|
 | A fixed rate for a shared hop, in large writes | No better for the same goodput: 2.7 / 11 at 690 Mbit/s, and 2.2 / 5.7 at 360. A fixed rate also fits only one speed of processor. A trial of five lines, not committed. |
 | A smaller ceiling, 16 KiB with no term for distance | 2.4 / 7.0 at 540 Mbit/s, but it would starve any hop that is not loopback |
+| 16 KiB instead of 32, and 1,250 operations a second, beside the heap's floor | 7.2; 8.9; 8.8; 9.3 in the same runs, so no gain, for a quarter less goodput |
 | Longer intervals between probes | No change in latency or CPU |
 | A lower target delay for short hops | Not built. At this scale a sample is mostly wake-up noise, and the drain would call it foreign. |
 | A rate limit on opens that refuses | Not built. A burst large enough for a gateway's 10,000 flows covers the whole flood, and a refused flood retries without a pause. |

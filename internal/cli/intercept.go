@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -70,6 +71,7 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		}
 		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
 		options.NamesFile = a.identityFile + ".names"
+		resources.Reserve()
 		options.Logger = a.newQueuedLogger()
 		if opened, err = intercept.Open(options); err != nil {
 			return err

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/descriptors"
 	"github.com/wirrin-logistics/holdfast/internal/processors"
 	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -49,7 +49,7 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
 		go processors.FollowLoad(ctx)
-		descriptors.ReserveTable()
+		resources.Reserve()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
 	})
 	prependCheck(command, func() (err error) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/address"
 	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/descriptors"
 	"github.com/wirrin-logistics/holdfast/internal/netdial"
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 )
 
 // connectTimeout is half of a dial's default timeout, which leaves time for another host.
@@ -73,10 +73,10 @@ type Backend struct {
 
 // NewBackend returns an error if options.Target is invalid.
 func NewBackend(options Options) (*Backend, error) {
-	descriptors.ReserveTable()
+	resources.Reserve()
 	backend := &Backend{
 		options: options, connectFailures: make(chan struct{}, 1),
-		admission: admission{maxOpen: descriptors.GetLimit(maxPorts), maxClosed: maxPorts},
+		admission: admission{maxOpen: resources.GetDescriptorLimit(maxPorts), maxClosed: maxPorts},
 	}
 	if options.Forward {
 		if options.Target != "" || options.GetRanges == nil {

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/descriptors"
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 )
 
 const (
@@ -170,7 +170,7 @@ func LogVersionMismatches(config *tls.Config, logger *slog.Logger) *tls.Config {
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	descriptors.ReserveTable()
+	resources.Reserve()
 	var pending handshakeLimiter
 	for {
 		conn, err := listener.Accept()

@@ -1,4 +1,4 @@
-package descriptors
+package resources
 
 import (
 	"os"
@@ -8,13 +8,13 @@ import (
 )
 
 func TestTableGrowsToTheLimit(t *testing.T) {
-	growTable()
+	growDescriptorTable()
 	status, err := os.ReadFile("/proc/self/status")
 	if err != nil {
 		t.Fatal(err)
 	}
 	size, err := strconv.Atoi(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1]))
-	if expected := GetLimit(maxReservedCount); err != nil || size < expected {
+	if expected := GetDescriptorLimit(maxReservedCount); err != nil || size < expected {
 		t.Errorf("table_size=%d error=%v, expected at least %d", size, err, expected)
 	}
 }

@@ -1,2 +1,0 @@
-// Package descriptors is the process's table of file descriptors.
-package descriptors
