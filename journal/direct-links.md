@@ -28,3 +28,16 @@ At one that cannot, it gains what any compromised edge router has: an open still
 
 An idle link is probed every 3 s, which would have delayed the first connect by that much. The loss of every controller, of one link, or a repair now probes the others.
 
+## Results
+
+`site-cut-off.yaml`, seed 1, one run each on 6 cores. The counts are of the 3,915 connects to a cut-off site's own services.
+
+| | Failed | Warm p99.9 while cut off | TCP connections for each connect |
+|---|---|---|---|
+| Before | 269 | | |
+| Direct links, and devices leave a router with no link (b67f01f) | 8 | 151 ms | 0.78 |
+| With the two fixes below (bead1c0) | 0 | 105 ms | 0.03 |
+
+The 8 were my own doing. One router found its links dead in 0.7 s, while another believed in its controllers for 1.25 s. A device [moved there](ingress-failures.md), was never confirmed, and closed the only connection
+that could serve it. That cause is inferred from the simulation, which reproduces the failure. A device now leaves an ingress that it hears only after the next one has answered a resolve, or has kept a controller for 2 s.
+Devices also closed and redialed the site's other routers every few seconds. They now keep those connections, on which the routers announce their return.

@@ -20,6 +20,15 @@ Trying only the overdue stream through the other router would avoid most false m
 The first version missed a host that speaks first: an ingress with only idle clients probes its links every 3 s (seed 1832 of the random faults, which now cut all links of a router).
 A transit router now probes the link over which it passes a host's repair, and the ingress probes all its links when a controller reports one lost.
 
+Four of 4,800 further seeds failed when the links were cut in one direction. The router still heard its neighbors, and any byte counted as proof of a link. A link is now up only while
+its probes are answered, within about 0.9 s, and the client moves in 1.2 s. After that 6,000 other seeds passed.
+
+## An ingress's reset
+
+`router-deaths.yaml` at 9cd7afc, seeds 91 to 93, on 6 cores. The p99 of the data gap was 775, 459 and 451 ms where the device sends, and 479, 353 and 314 ms where the host does. **One run still misses 600 ms.**
+One device alone resumes in 50 to 85 ms in the simulation, and its pending data travels with the resumption. The rest is about 375 devices and their routers doing TLS in one process of 4 processors:
+0.8 s of handshakes and 0.3 s of dials in the profile, with no single large part. Nothing was changed.
+
 ## An idle client and a silent ingress
 
 T4 asks for 600 ms whichever end sends. An idle client finds a silent ingress at its 10 s ping, and a host's message waits for that. No cheap mechanism exists, for this reason:

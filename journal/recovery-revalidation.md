@@ -41,3 +41,8 @@ by the ingress or, if that hears nothing, by the egress.
 
 After a recovery that ends [diverged histories](log-fork.md), the other side may have decided something else at an index that counts as common. Such a cached answer opens
 one more circuit, which the owner and the egress close within a second, since both check every open again.
+
+## On real processes
+
+The reference population at scale 0.03, recovered 9 s after the fire, once each on 6 cores. No connect failed. The warm p99.9 after the recovery was 700 ms at 1faf3cd and 117 ms at 9cd7afc.
+The old run was void, with a generator's lag of 103 ms, so this shows only that the new code works. The full scale has to be run again.

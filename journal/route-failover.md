@@ -69,3 +69,18 @@ The limit caps one identity at one host to about 770 Mbit/s at a round trip of 7
 | **Charge actual buffers, let a window shrink, and drop what no longer fits** | Chosen. The limit of a buffer is a quarter of what is free beyond its identity's own use, as in a shared-memory switch. It needs no list of streams and no rebalancing |
 
 Rounding chunks up in steps of four let one identity hold 61% of the budget. They now round down in steps of two.
+
+## The route to a restarting egress
+
+A hosting router's start to its first reply took 383 (566) ms, where v0.2.0 had 190. In the simulation the median was 122 ms, and a tenth of the restarts took 300 to 497.
+While the egress was down, the ingress hinted against its last link, and the controller answered with two routes to the other egress. The route came back only with the news of the new links,
+in the next status of a large cluster. A controller now ignores link hints that would leave an egress with no route, and the slowest of 60 restarts takes 147 ms.
+
+The price is that an ingress may have one working route, and not two, for the 5 s in which a dead egress stays listed. An early round of statuses for each new link would avoid that, and costs every router a message.
+
+The reference population at scale 0.05 with a quarter of its traffic, no quorum, and 10 restarts in a run. The slowest, alternately, on 6 cores:
+
+| Seed | 91 | 92 | 93 |
+|---|---|---|---|
+| 1faf3cd | 386 ms | 538 ms | 411 ms |
+| 9cd7afc | 164 ms | 165 ms | 171 ms |

@@ -54,3 +54,9 @@ ownership simulation passes with it, so that simulation does not guard this boun
 Takeover at once stays. The variant gains nothing measurable in latency, CPU or memory, and breaks the revocation bound in every run.
 To restore the bound, the ingress would have to send every orphan's access to a live controller, which is most of a delegation.
 The cost of the 2 s spread is in [repair pacing](repair-pacing.md).
+
+## A wider window of reports
+
+At full scale a takeover takes 2.8 (3.1) s of the 3 s allowed. The guess was that the largest ingresses wait for round trips, with 4 reports of 1,024 circuits in flight.
+With 50,000 circuits at three ingresses and only the west's controller left, a window of 4 took 1,460 ms and one of 16 took 1,443, in one run each. It stays at 4.
+About 1.25 s of that is detection. A shorter one would move circuits at each pause of a controller, and was not tried.
