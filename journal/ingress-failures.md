@@ -43,3 +43,8 @@ a client accepts no connection, so news reaches it only on one that it has opene
 Only the last two rows' costs are low in packets, and neither helps a site with one router. The second misses the target, and the third doubles the state of every ingress for one kind of message.
 So the first is an option, `WithIngressCheck`, for the clients whose hosts send urgent messages. It pings only while the client has a stream and another router.
 A stream with periodic messages needs no option: the client [predicts the next one](device-machine.md).
+
+## A late login
+
+Seed 45243 left a client unable to dial one service until its next login. It had given up a login at one router, logged in at another, and presented that token to the first, where the late reply then replaced it.
+That token listed the service and the client's did not, so no controller signed a grant. A client that receives the reply to a login that it has given up now presents its token again.

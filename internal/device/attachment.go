@@ -185,6 +185,12 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 		}
 	case *wirev1.EdgeMessage_Welcome:
 		a.handleWelcome(now, message.RequestId, body.Welcome)
+	case *wirev1.EdgeMessage_Login:
+		if !a.requests.Has(message.RequestId) {
+			// The router has adopted the token of a login that the device gave up, and must be given the device's own again.
+			a.tokenSerial = 0
+			m.invalidate(now)
+		}
 	case *wirev1.EdgeMessage_Routed:
 		if channel := a.channels.Get(body.Routed.GetChannel()); channel != nil {
 			channel.handleRouted(body.Routed)
