@@ -130,7 +130,8 @@ func (l *loop) work(minPriority Priority) {
 	l.workerCount--
 	if l.isBusy {
 		// While the collector marks on idle processors, Go serves descriptors at once but timers only every 20 ms.
-		l.poller.setWatchdog(2 * tickInterval)
+		// A timer of one tick may fire after two, so an earlier watchdog would add wake-ups.
+		l.poller.setWatchdog(3 * tickInterval)
 	}
 	// A remaining worker may be the poller's goroutine, and stay inside a task.
 	if l.isBusy || l.workerCount > 0 || l.selectQueue(Normal) != nil {
