@@ -71,9 +71,11 @@ func (p *workerPool) runJobs() {
 		}
 		job.driver.Lock()
 		job.done(job.driver.now)
+		isContended := job.driver.waiterCount.Load() > 0
 		job.driver.Unlock()
 		// The goroutines that done and Unlock have woken are queued on this processor, and would otherwise wait for the next job.
-		if wait < offloadTurn || clock.ReadProcessClock().Sub(yieldedAt) >= offloadTurn {
+		// One that waits for the lock may be the host's reader, which would get one frame in each turn.
+		if isContended || wait < offloadTurn || clock.ReadProcessClock().Sub(yieldedAt) >= offloadTurn {
 			runtime.Gosched()
 			yieldedAt = clock.ReadProcessClock()
 		}
