@@ -51,12 +51,12 @@ Review also found that one ingress could fill an egress's table of accesses. Eac
 
 | Seed | What happened | Now |
 |---|---|---|
-| 963 | A takeover took over 4 s, because earlier partitions had doubled the detector's timeout. A revocation does not wait for that. | 12 s in random runs, and 2 s in the scripted test |
+| 963 | A takeover took over 4 s, because earlier partitions had doubled the detector's timeout. A revocation does not wait for that. | 2 s in the scripted test. In random runs 3 s, and more after [earlier interruptions](test-reviews.md). |
 | 5156 | A route died under the last acknowledgment. The host, which had read and written everything, saw a reset 26 s later. No protocol avoids that. | Allowed if the client completed |
 | 4922 | Early data went to a dead ingress, for a listener that had closed. `OUTCOME_UNKNOWN` is the right answer. | Allowed with both faults |
 | 65 | A compromised ingress told a client that a circuit had closed, and kept it. | The router restarts when its compromise ends |
 | 11960, 202201 | The check met an owner's return, or a heartbeat that had overtaken a report. | It waits for the heartbeat, and compares only equal epochs |
-| 1038465 | At 50% loss on one hop a host sent 1.4 MB for 306 KB, since a sender goes back to the gap. That answers loss, not lateness. | Each dropped frame pays for one retransmission |
+| 1038465 | At 50% loss on one hop a host sent 1.4 MB for 306 KB, since a sender goes back to the gap. That answers loss, not lateness. | A dropped frame pays its sender for one retransmission, [within a limit](test-reviews.md) |
 | 3057836 | A client's frames were cut one way while its router's kept arriving, so it stayed for over 2 s. On TCP the reverse direction stops too, for lack of acknowledgments. An ingress that is heard and passes nothing on does hold a client this way. | Runs that bound stalls cut the reverse direction 300 ms later. The others keep the one-way cut. |
 
 One exception is real. A client believes an ingress that says that it never sent an open, so a compromised ingress can make early data arrive twice. The ingress holds

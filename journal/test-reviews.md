@@ -1,0 +1,62 @@
+# A second review of changed tests
+
+**Problem.** When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and somebody who did not write the change checks it.
+Several changes between v0.2.0 and 1faf3cd had no such review, and the suite had never run on 2 cores.
+
+**Method.** A script listed every hunk of a test or scenario in those 207 commits that removed a number, a duration or an assertion, or added a skip: 39 commits.
+Those that concern a fault test were read, except the ones in [the promise check's table](promise-check.md#tests-that-their-authors-changed). A doubtful change was undone, and its case was run.
+
+## Verdicts
+
+| Change | Was the test wrong? | Was the replacement as strict? | Now |
+|---|---|---|---|
+| The simulation's takeover bound, 4 s to 12 s | Yes. A false alarm doubles the detector's timeout on purpose, and no promise bounds a takeover. | No. It also excused a slow takeover with no earlier fault. | 3 s, and more only as earlier interruptions of that owner explain it. |
+| e946c67: a dropped frame pays for a retransmission | Yes. Repeating what was lost does not answer lateness. | No. Each drop paid every device, without limit, so on a hop that drops everything no sender could fail the check. | Only the sender is paid, for at most twice its useful work. |
+| 7a19ee3: a one-way cut also stops the reverse direction | Only for plain TCP. Behind a proxy the cut can stay one-way. | No. It hid the first fault below. | The one-way cut is back, beside a cut of all of a router's links. |
+| c385669: after a client loses `use_router`, the host's end has 30 s | Yes. The host must wait for a resumption through another router. | Stricter: the client's end has 2 s without writing, where either end used to do. | Kept |
+| `iperf3` keeps one stream through three faults | Yes. Its setup is one datagram with no retry. | Yes. The same flow must survive, and `dig` and `ntpdig` still open new flows after each fault. | Kept |
+| ae50611: `ping` may cross several transit routers | Yes. Nothing promises one. | Yes. The check for the drained router is unchanged. | Kept |
+| The transport's bounds, in e49ce79, a8db37a, d70b1e7, 7613e88 and 9315277 | In part. The order of goroutines moves a result even in virtual time. | No. See below. | Tightened |
+| ba776b2: the endpoint's gap test kills a route at 10 phases, not 40 | No | No | 40 again. The longest gap is 243 ms. |
+| 81c7d39: `explain` waits for a device's presence | Yes. Presence is reported in batches. | Yes | Kept |
+| b354a75: a dial gives up on an offline host | It followed a change of the product. | Stricter: a window of 500 ms | Kept |
+| fe04005: a host on a thin uplink dials each router once | Yes. It counted the dials of other routers too. | Yes | Kept |
+| 99ef990: the API client's deadline follows the last proof of quorum | It followed a change of the product. | Yes: nine cases for three | Kept |
+
+With both stricter checkers, 2,400 seeds from 500,000 pass, with 1,338 takeovers. A planted defect, probes without backoff or budget, fails the same 8 of 900 seeds
+with the old credit and the new. So the hole in the old one follows from reading, and no run has shown it.
+
+The transport's figures are the worst of 14 runs, 6 of them under the race detector.
+
+| Case | First bound | At 1faf3cd | Measured | Now |
+|---|---|---|---|---|
+| Share of the line, one direction | 87%, then 90% | 88% | 91.8% | 90% |
+| Share of the line, both directions | 87%, then 82% | 72% | 81.2% | 80% |
+| Delay, both directions | 15 to 25 ms | 60 ms | 19.7 ms | 30 ms |
+| Delay, three hops on 2 Mbit/s | 35 ms | 50 ms | 36.9 ms | 45 ms |
+| A receiver that stalls a fifth of the time | 80%, 100 ms | 60%, 500 ms | 84.9%, 46 ms | 80%, 100 ms |
+| Goodput and silence at 64 kbit/s | 54 kbit/s, 700 ms | 48 kbit/s, 1 s | 56.8 kbit/s | 54 kbit/s, 700 ms |
+
+The second and the fourth row miss their first bounds. With both directions full, the model line also gives less than the 90% that is the aim on a real one.
+
+## Faults found
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A device stayed with an ingress that it heard and that passed nothing on. With all of the ingress's links cut, dials ended in `OUTCOME_UNKNOWN` and streams were reset after 48 s, beside a healthy second router. | Scripting the case that 7a19ee3 had removed | d9425fd |
+| New circuits crossed a draining transit router. An open takes both routes and keeps the faster, and the draining router remained the second route: until its replacement came, or for good with two transit routers. | `TestPingShowsPathAndDrainAvoidsRouter` on 2 cores. It had been taken for a flake. | 1086c22: a first open leaves out such a route, and a repeated one still takes it. |
+| In a process that was busy with other work, 60 dials and 30 logins a second waited 5 to 9 s. Admission let 8 callers pass in each round, however long the round took. | `TestPromises` on 2 cores, in 4 of 4 runs | Rounds over 40 ms admit more in proportion. The same run's median dial then took 0.3 to 2.9 s, and 7 to 80 ms without the race detector. |
+| While one task of the event loop waited, no other socket or timer of an otherwise quiet process was served. | Reading | 0f6292a |
+| The pacing of a device's requests queued them ahead of the limit of 1 MiB for each key: up to 16,384 of 24 KiB. | Reading | PACERFIX |
+
+Wrong guess: the first suspect for `TestPromises` was a stuck event loop, since the cluster took 60 s to count as healthy while a new client connected in 22 ms.
+The history showed dials and logins with equal delays, and admission is all that they share. A run that ends early now keeps its history.
+
+## Tests that were wrong on 2 cores
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestRandomMessagesStopNoNode` | Under the race detector, drawing the messages took most of its 30 s timeout. | They are drawn first. The seed, the messages and the timeout are the same. |
+| `TestPromises` | Under the race detector its clients got no CPU for 65% of the run, which voids it. Every other check passed. | `make test` runs it without the detector, which excludes 33%. The nodes never ran under it. The directed tests and the SDK's own still do. |
+
+The author of this review made these two changes, so they have had no second review themselves.
