@@ -46,11 +46,18 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 			finish(now, reply)
 		}
 	}
-	if refusal := d.spendRequest(now); refusal != nil {
+	refusal, size := d.spendRequest(now), call.Request.SizeVT()
+	if waitingSize := d.account.waitingSize + size; refusal == nil && waitingSize > maxWaitingSize {
+		refusal = apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond, Message: fmt.Sprintf(
+			"the identity has too many waiting requests at this router: size=%d limit=%d", waitingSize, maxWaitingSize)})
+	}
+	if refusal != nil {
 		call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
 		return
 	}
+	d.account.waitingSize += size
 	d.server.calls.Start(now, ids.Identity(d.identity.IdentityId), func(now clock.Instant) (hasStarted bool) {
+		d.account.waitingSize -= size
 		if !d.isRemoved {
 			d.server.pool.Call(now, call)
 		}

@@ -31,6 +31,8 @@ const (
 	requestRate        = 1000
 	requestBurst       = 2 * egress.MaxBindCount
 	maxDeviceBatchSize = 4096
+	// maxWaitingSize bounds account.waitingSize.
+	maxWaitingSize = 4 << 20
 	// presenceDelay is how long a connect or a disconnect waits for others, and for the device's version and login, to share a report.
 	presenceDelay = 100 * time.Millisecond
 )
@@ -48,6 +50,8 @@ type account struct {
 	// devices is in order of connection.
 	devices  []*Device
 	requests *rate.Limiter
+	// waitingSize is the bytes of the key's requests that wait in Server.calls.
+	waitingSize int
 }
 
 // Server owns the device connections.
