@@ -3,7 +3,7 @@
 **Problem.** When a fault test fails, the system is fixed. A test that is itself wrong is replaced by one as strict, and somebody who did not write the change checks it.
 Several changes between v0.2.0 and 1faf3cd had no such review, and the suite had never run on 2 cores.
 
-**Method.** A script listed every hunk of a test or scenario in those 207 commits that removed a number, a duration or an assertion, or added a skip: 39 commits.
+**Method.** A script listed every hunk of a test or scenario in those 207 commits that removed a number, a duration or an assertion, or added a skip.
 Those that concern a fault test were read, except the ones in [the promise check's table](promise-check.md#tests-that-their-authors-changed). A doubtful change was undone, and its case was run.
 
 ## Verdicts
@@ -18,6 +18,7 @@ Those that concern a fault test were read, except the ones in [the promise check
 | ae50611: `ping` may cross several transit routers | Yes. Nothing promises one. | Yes. The check for the drained router is unchanged. | Kept |
 | The transport's bounds, in e49ce79, a8db37a, d70b1e7, 7613e88 and 9315277 | In part. The order of goroutines moves a result even in virtual time. | No. See below. | Tightened |
 | ba776b2: the endpoint's gap test kills a route at 10 phases, not 40 | No | No | 40 again. The longest gap is 243 ms. |
+| 36723cb: the slow client's test also drops background frames | No | Stricter | Kept |
 | 81c7d39: `explain` waits for a device's presence | Yes. Presence is reported in batches. | Yes | Kept |
 | b354a75: a dial gives up on an offline host | It followed a change of the product. | Stricter: a window of 500 ms | Kept |
 | fe04005: a host on a thin uplink dials each router once | Yes. It counted the dials of other routers too. | Yes | Kept |
@@ -31,11 +32,13 @@ The transport's figures are the worst of 14 runs, 6 of them under the race detec
 | Case | First bound | At 1faf3cd | Measured | Now |
 |---|---|---|---|---|
 | Share of the line, one direction | 87%, then 90% | 88% | 91.8% | 90% |
-| Share of the line, both directions | 87%, then 82% | 72% | 81.2% | 80% |
+| Share of the line, both directions | 87%, then 82% | 72% | 78.6% | 76% |
 | Delay, both directions | 15 to 25 ms | 60 ms | 19.7 ms | 30 ms |
 | Delay, three hops on 2 Mbit/s | 35 ms | 50 ms | 36.9 ms | 45 ms |
 | A receiver that stalls a fifth of the time | 80%, 100 ms | 60%, 500 ms | 84.9%, 46 ms | 80%, 100 ms |
 | Goodput and silence at 64 kbit/s | 54 kbit/s, 700 ms | 48 kbit/s, 1 s | 56.8 kbit/s | 54 kbit/s, 700 ms |
+
+The second row was first set to 80%, from the 81.2% of those runs, and failed the next `make test`. Of 160 more runs under the race detector, 38 gave 78.6%, on older code too.
 
 The second and the fourth row miss their first bounds. With both directions full, the model line also gives less than the 90% that is the aim on a real one.
 
@@ -45,9 +48,9 @@ The second and the fourth row miss their first bounds. With both directions full
 |---|---|---|
 | A device stayed with an ingress that it heard and that passed nothing on. With all of the ingress's links cut, dials ended in `OUTCOME_UNKNOWN` and streams were reset after 48 s, beside a healthy second router. | Scripting the case that 7a19ee3 had removed | d9425fd |
 | New circuits crossed a draining transit router. An open takes both routes and keeps the faster, and the draining router remained the second route: until its replacement came, or for good with two transit routers. | `TestPingShowsPathAndDrainAvoidsRouter` on 2 cores. It had been taken for a flake. | 1086c22: a first open leaves out such a route, and a repeated one still takes it. |
-| In a process that was busy with other work, 60 dials and 30 logins a second waited 5 to 9 s. Admission let 8 callers pass in each round, however long the round took. | `TestPromises` on 2 cores, in 4 of 4 runs | Rounds over 40 ms admit more in proportion. The same run's median dial then took 0.3 to 2.9 s, and 7 to 80 ms without the race detector. |
+| In a process that was busy with other work, 60 dials and 30 logins a second waited 5 to 9 s. Admission let 8 callers pass in each round, however long the round took. | `TestPromises` on 2 cores, in 4 of 4 runs | Long rounds admit more. The same run's median dial then took 0.2 to 2.9 s. The first fix counted wall time, so a process that got no CPU admitted everyone: 36723cb counts CPU time. |
 | While one task of the event loop waited, no other socket or timer of an otherwise quiet process was served. | Reading | 0f6292a |
-| The pacing of a device's requests queued them ahead of the limit of 1 MiB for each key: up to 16,384 of 24 KiB. | Reading | PACERFIX |
+| The pacing of a device's requests queued them ahead of the limit of 1 MiB for each key: up to 16,384 of 24 KiB. | Reading | 4 MiB may wait. In the test a router held 1,000 of 1,000 before. |
 
 Wrong guess: the first suspect for `TestPromises` was a stuck event loop, since the cluster took 60 s to count as healthy while a new client connected in 22 ms.
 The history showed dials and logins with equal delays, and admission is all that they share. A run that ends early now keeps its history.
@@ -57,6 +60,6 @@ The history showed dials and logins with equal delays, and admission is all that
 | Test | Cause | Change |
 |---|---|---|
 | `TestRandomMessagesStopNoNode` | Under the race detector, drawing the messages took most of its 30 s timeout. | They are drawn first. The seed, the messages and the timeout are the same. |
-| `TestPromises` | Under the race detector its clients got no CPU for 65% of the run, which voids it. Every other check passed. | `make test` runs it without the detector, which excludes 33%. The nodes never ran under it. The directed tests and the SDK's own still do. |
+| `TestPromises` | Under the race detector its clients got no CPU for 65% of the run, which voids it. Every other check passed. | `make test` runs it without the detector, and two such runs excluded 33% and 23%. The nodes never ran under it. The directed tests and the SDK's own still do. |
 
 The author of this review made these two changes, so they have had no second review themselves.
