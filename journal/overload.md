@@ -73,3 +73,30 @@ Two more ideas gained nothing, and were removed:
 | A quarter of the deadline instead of a third | 24% and 31% served, and a recovered p99.9 of about 2 s in both runs |
 
 Runs on 4 cores vary more than these variants do. Stalls of several seconds under such a shortage remain, and their cause has not been traced.
+
+## The stalls and the lost streams, traced
+
+Method: the first 90 s of the region fire, set up on 4 or 8 cores, confined to a fraction of them after 3 s and released at 75 s.
+Temporary counters gave each process's frames by class, the waits in its schedulers and its loop, and every reset's cause. Each row is one run.
+
+Established streams, closes, keepalives and controllers alone take about half of the scenario's CPU. On fewer cores than that, queues and stalls cannot be avoided, and only the rest is the product's choice.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Timers ran before waiting input | See above | [The event loop](event-loop.md). By itself it made `overload.yaml` pass on 4 cores, with 62% served instead of 29%. |
+| A router read each link once in a round, like each of its thousands of devices | Rounds of 2.5 s, waits of 13 s at the neighbors, and with 27% of the cores 3,365 streams lost at the audits' timeout | Links, control connections and the router's timer have a queue of their own. 496 or more were still lost. |
+| The grace ended at 20 s, and did not cover the limits that reset a stream | Rounds of 25 s, and hundreds of devices disconnected every second | It reaches 2 minutes and covers those limits. No device was disconnected, and 12 streams were lost. |
+| A host gave up on a slow client after 26 s | The 12: its audits starved in the background class | It asks the ingress in the data class, and waits 5 minutes if that keeps the circuit |
+| **A hop took its reader's wait for the CPU for a queue of the line** | A host's rounds took 0.5 s, its hops' limits were at their minimum, and frames waited 10 to 18 s | The answer to a probe reports that wait. The frames then waited 1.5 s. |
+| A cold connect passed the admission queue three times, each with a shorter timeout than the queue's wait | 3% of cold connects were served, and 32% of warm ones | The earliest timeout goes first, and later steps go ahead. Both are at 51% now. |
+| A host's handshakes got 16 turns in a round, and late handshakes lengthened the rounds | After the release, 8 cores stayed full at 71 to 80 writes for each connect, with 3% of the host's CPU in handshakes | Handshakes take turns with the loop. The host tells the client that it holds its open, which gave 64 writes. |
+
+Admission's floor of 100 calls a second for each processor was by the wall clock, so a process that got no CPU admitted everything. It now follows the CPU time used.
+
+**Not solved:** with a quarter of the initial circuits, most connects need a handshake. At scale 0.08 that fills 7 or more of 8 cores, and after the release the run stayed saturated, with a median of 2.5 s.
+The system gives each process's threads an equal share, so the one hosting process got 1.15 cores, and the others spent theirs on repeated opens, resolves and the ingresses' probes of listeners.
+The same variant at scale 0.06, which needs 5.9 cores, was normal 3 s after the release. An ingress that learned a listener's present delay would send fewer probes, but most listeners are too rarely dialed for that.
+
+Wrong guesses: a garbage collection behind the stalls of 12 s, and the hosts' probes, which are a quarter of a starved router's frames but do not decide the outcome.
+
+`site-outages.yaml` was void because both ends of about 2,000 TLS handshakes, after the pause and after the power cut, run in the process that also starts the arrivals. Its lag is 345 and 49 ms in those seconds and under 8 ms in the others.

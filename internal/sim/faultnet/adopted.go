@@ -56,18 +56,22 @@ func (c adoptedConn) InputDelay() time.Duration { return c.adopted.Load().InputD
 
 // TryRead returns every write that has arrived, as far as buffer holds them.
 func (c adoptedConn) TryRead(buffer []byte) (int, error) {
-	for totalCount := 0; ; {
-		count, err := c.Read(buffer[totalCount:])
-		switch totalCount += count; {
-		case errors.Is(err, errNoInput):
-			return totalCount, nil
-		case err != nil && totalCount == 0:
-			return 0, err
-		case err != nil || totalCount == len(buffer):
-			c.wakeSleepers()
-			return totalCount, nil
-		}
+	var totalCount int
+	var err error
+	for err == nil && totalCount < len(buffer) {
+		var count int
+		count, err = c.Read(buffer[totalCount:])
+		totalCount += count
 	}
+	switch {
+	case errors.Is(err, errNoInput):
+	case totalCount == 0:
+		return 0, err
+	default:
+		// The next call returns the rest, or the error again.
+		c.wakeSleepers()
+	}
+	return totalCount, nil
 }
 
 // delayRead is sleepUntil for the reader. An adopted connection returns errNoInput, and is read again at until.

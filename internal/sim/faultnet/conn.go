@@ -246,7 +246,7 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 	}
 	now := c.network.fabric.now()
 	c.refreshView(&c.writeView, now)
-	if c.writeView.paused || c.writeView.silence != nil || len(c.unsent) > 0 || c.checkUsable(now, &c.writeDeadline) != nil {
+	if c.writeView.paused || c.writeView.silence != nil || len(c.unsent) > 0 || c.closed.Load() || c.network.killed.Load() {
 		c.writeMutex.Unlock()
 		return 0, nil
 	}

@@ -2,8 +2,8 @@
 // with delay, loss, bandwidth limits, cuts and silent death.
 //
 // A writer stamps each write with its clock and sends it at once. The reader
-// applies the path's conditions, in the goroutine that calls Read, so a
-// connection needs no goroutine, timer or queue of its own. Both ends of a
+// applies the path's conditions, in the goroutine or the task that reads, so a
+// connection needs no goroutine or queue of its own. Both ends of a
 // connection must use this package.
 package faultnet
 
