@@ -48,3 +48,7 @@ A stream with periodic messages needs no option: the client [predicts the next o
 
 Seed 45243 left a client unable to dial one service until its next login. It had given up a login at one router, logged in at another, and presented that token to the first, where the late reply then replaced it.
 That token listed the service and the client's did not, so no controller signed a grant. A client that receives the reply to a login that it has given up now presents its token again.
+
+## A second loss of the links
+
+Seed 51038 cut a router's links twice in 13 s, and the second time a write waited over 2 s. The answers to the first outage's probes had counted as round trips of seconds. A probe that was sent before a silence now gives no sample.

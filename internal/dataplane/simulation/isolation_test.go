@@ -177,3 +177,19 @@ func TestClientKeepsConfirmedSessionAtCutOffSite(t *testing.T) {
 		}
 	}
 }
+
+// The late answers to the probes of the first outage must not lengthen the links' timeouts.
+func TestSecondLossOfLinksIsFoundAsFast(t *testing.T) {
+	s := newScript(t)
+	opened := s.openStream(idlePattern)
+	for range 2 {
+		heal := s.cut(s.listRouters(1), s.listRouters(5, 6, 7), false)
+		s.expectDelivery(opened.client, 1500*time.Millisecond)
+		s.runFor(3 * time.Second)
+		heal()
+		s.runFor(5 * time.Second)
+		if name := s.client.machine.Router(); name != "router-1" {
+			t.Fatalf("the client is at %s, expected router-1", name)
+		}
+	}
+}

@@ -42,6 +42,8 @@ type Link struct {
 	answerDueAt clock.Instant
 	// hasLostProbe says that answerDueAt has passed, so the link may work in one direction only.
 	hasLostProbe bool
+	// suspectAt is when the detector last found the peer silent, or 0. A probe from before then measures the outage.
+	suspectAt clock.Instant
 	// isUp and roundTrip are the values that the controllers were told.
 	isUp      bool
 	roundTrip time.Duration
@@ -69,7 +71,9 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 		l.sendHeartbeat(0, probe)
 	}
 	if answer := clock.Instant(binary.BigEndian.Uint64(payload[16:])); answer != 0 {
-		l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
+		if answer > l.suspectAt || !l.detector.Latency.HasSample() {
+			l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
+		}
 		l.answerDueAt = 0
 		l.hasLostProbe = false
 	}
@@ -83,6 +87,9 @@ func (l *Link) checkLiveness(now clock.Instant) {
 		l.sendProbe(now)
 	}
 	l.checkAnswer(now)
+	if l.detector.State() == liveness.Suspect {
+		l.suspectAt = now
+	}
 	if l.detector.State() == liveness.Dead {
 		l.table.Remove(now, l)
 		return
