@@ -22,12 +22,14 @@ import (
 
 const (
 	formatVersion = 1
-	// The time between saves is saveCostFactor times the duration of the last one, within these bounds.
+	// The time between saves is saveCostFactor times the duration of the last one, pauses included, within these bounds.
 	minSaveInterval = 10 * time.Second
 	maxSaveInterval = 5 * time.Minute
-	saveCostFactor  = 1000
+	saveCostFactor  = 250
 	// pageLength is the number of identities that a save copies under one hold of the mutex.
 	pageLength = 1024
+	// pagePause is about three times the work of a page.
+	pagePause = 5 * time.Millisecond
 )
 
 // fileHeader is the first value of a gob stream in one zstd frame. Slices of savedAttachment follow.
@@ -118,7 +120,7 @@ func (t *Table) Run(ctx context.Context, file File) {
 		}
 		t.deleteExpired()
 		startedAt := time.Now()
-		if err := t.save(file); err != nil {
+		if err := t.save(ctx, file); err != nil {
 			file.Logger.Warn("cannot save when devices were last seen", "path", file.Path, "error", err)
 			interval = maxSaveInterval
 			continue
@@ -127,7 +129,8 @@ func (t *Table) Run(ctx context.Context, file File) {
 	}
 }
 
-func (t *Table) save(file File) error {
+// save pauses between pages until ctx ends, because 3 million devices would take a whole processor for 5 s.
+func (t *Table) save(ctx context.Context, file File) error {
 	nowMs := t.readTimeMs()
 	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
 	t.mutex.Lock()
@@ -147,6 +150,9 @@ func (t *Table) save(file File) error {
 	err := encoder.Encode(header)
 	var page []savedAttachment
 	for start := 0; start < identityCount && err == nil; start += pageLength {
+		if start > 0 && ctx.Err() == nil {
+			time.Sleep(pagePause)
+		}
 		page = t.appendSaved(page[:0], start, min(start+pageLength, identityCount), nowMs)
 		err = encoder.Encode(page)
 	}
