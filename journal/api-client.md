@@ -56,3 +56,5 @@ A second controller that has quorum extends it, where the old limit ended the wr
 
 On paper the deadline alone fails healthy writes when both the client and the controllers are 250 ms apart: a proof is then up to 650 ms old, and its report 225 ms more.
 So it does not apply while the only controller that was asked is heard. Probes overlap, every 75 to 100 ms, so that "heard" means 200 ms at any round trip.
+
+Afterwards seed 81 passed twice, with a slowest refusal of 737 and 901 ms, and seed 82 passed. A seed does not fix which controller a fault picks, so the scripted test of the full disk is the stronger evidence.

@@ -26,3 +26,9 @@ they never filled a client's disk or changed the user.
 
 **Version.** `version.Number` is in the source. The first attempt had GoReleaser read that file, but 2.11.2 has no `mustReadFile`. Its
 config repeats the number, and a test compares them.
+
+## An interrupted `cluster add`
+
+It saves the keys before it commits them, so a second run found the directory and refused. Reusing the saved keys would need rules for a controller ID that has
+since been taken, and for another address. Instead the write's request ID derives from the saved key. A second run resolves that ID, which aborts the write if it has not applied,
+and then either finds the member or replaces keys that can no longer be used. A directory with any other file, such as a controller's data, is still refused.
