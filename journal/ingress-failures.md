@@ -51,4 +51,5 @@ That token listed the service and the client's did not, so no controller signed 
 
 ## A second loss of the links
 
-Seed 51038 cut a router's links twice in 13 s, and the second time a write waited over 2 s. The answers to the first outage's probes had counted as round trips of seconds. A probe that was sent before a silence now gives no sample.
+Seed 51038 cut a router's links twice in 13 s, and the second time a write waited over 2 s. The answers to the first outage's probes had counted as round trips of seconds. Seed 62024 did the same with a first cut in one direction.
+The first answer after an outage now causes a new probe, and only that gives a sample. So a link that has only become slow still adapts.

@@ -182,8 +182,8 @@ func TestClientKeepsConfirmedSessionAtCutOffSite(t *testing.T) {
 func TestSecondLossOfLinksIsFoundAsFast(t *testing.T) {
 	s := newScript(t)
 	opened := s.openStream(idlePattern)
-	for range 2 {
-		heal := s.cut(s.listRouters(1), s.listRouters(5, 6, 7), false)
+	for _, isOneWay := range []bool{false, true, true, false} {
+		heal := s.cut(s.listRouters(1), s.listRouters(5, 6, 7), isOneWay)
 		s.expectDelivery(opened.client, 1500*time.Millisecond)
 		s.runFor(3 * time.Second)
 		heal()

@@ -42,8 +42,9 @@ type Link struct {
 	answerDueAt clock.Instant
 	// hasLostProbe says that answerDueAt has passed, so the link may work in one direction only.
 	hasLostProbe bool
-	// suspectAt is when the detector last found the peer silent, or 0. A probe from before then measures the outage.
-	suspectAt clock.Instant
+	// sampleFrom is the time of the oldest probe that measures the round trip and not an outage.
+	// It is clock.Never from an outage to the next answer, and 0 once the next probe has given a sample.
+	sampleFrom clock.Instant
 	// isUp and roundTrip are the values that the controllers were told.
 	isUp      bool
 	roundTrip time.Duration
@@ -71,11 +72,15 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 		l.sendHeartbeat(0, probe)
 	}
 	if answer := clock.Instant(binary.BigEndian.Uint64(payload[16:])); answer != 0 {
-		if answer > l.suspectAt || !l.detector.Latency.HasSample() {
-			l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
-		}
 		l.answerDueAt = 0
 		l.hasLostProbe = false
+		if l.sampleFrom == clock.Never {
+			l.sampleFrom = now
+			l.sendProbe(now)
+		} else if answer >= l.sampleFrom {
+			l.sampleFrom = 0
+			l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
+		}
 	}
 }
 
@@ -87,8 +92,8 @@ func (l *Link) checkLiveness(now clock.Instant) {
 		l.sendProbe(now)
 	}
 	l.checkAnswer(now)
-	if l.detector.State() == liveness.Suspect {
-		l.suspectAt = now
+	if l.sampleFrom == 0 && (l.detector.State() == liveness.Suspect || l.hasLostProbe) {
+		l.sampleFrom = clock.Never
 	}
 	if l.detector.State() == liveness.Dead {
 		l.table.Remove(now, l)
