@@ -60,3 +60,8 @@ The cost of the 2 s spread is in [repair pacing](repair-pacing.md).
 At full scale a takeover takes 2.8 (3.1) s of the 3 s allowed. The guess was that the largest ingresses wait for round trips, with 4 reports of 1,024 circuits in flight.
 With 50,000 circuits at three ingresses and only the west's controller left, a window of 4 took 1,460 ms and one of 16 took 1,443, in one run each. It stays at 4.
 About 1.25 s of that is detection. A shorter one would move circuits at each pause of a controller, and was not tried.
+
+## A takeover after an outage
+
+In two seeds of the simulation a takeover took over 3 s, because the owner had just been unreachable for a few seconds. The late answers to that outage's probes had counted as round trips,
+and lengthened the detector's timeout. A request that was sent before a silence now gives no sample. A controller that is only slow still sends statuses, so its latency is still measured.

@@ -30,3 +30,17 @@ func TestAbandonedLoginDoesNotReplacePresentedToken(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.expectRequest(time.Second)
 }
+
+// The answers to the probes of an outage must not count as round trips.
+func TestTakeoverAfterOutageIsFast(t *testing.T) {
+	s := newScript(t)
+	s.openStream(idlePattern)
+	heal := s.cut(s.listRouters(1), s.listProcesses(isController), false)
+	s.runFor(4 * time.Second)
+	heal()
+	s.runFor(time.Second)
+	ingress := s.findRouter(1)
+	owner := ingress.records.owner
+	s.controllers[owner-1].crash(stateSilent)
+	s.waitUntil("another controller owns the circuit", 2*time.Second, func() bool { return ingress.records.owner != owner })
+}

@@ -63,6 +63,8 @@ type Session struct {
 	heldBlocks *wirev1.BlockList
 	// sampledAt is when the latency was last measured, or Hello was sent.
 	sampledAt clock.Instant
+	// suspectAt is when the controller was last found silent, or 0. A request from before then measures the outage.
+	suspectAt clock.Instant
 	// overdueAt is when a call was last found unanswered in complete silence.
 	overdueAt clock.Instant
 	// behindSince is when the controller was first found to lack an index that
@@ -109,7 +111,7 @@ func (s *Session) handleReply(now clock.Instant, reply *wirev1.ControllerMessage
 	}
 	s.requests.Delete(reply.RequestId)
 	s.pendingSize -= request.size
-	if request.isTimed {
+	if request.isTimed && request.sentAt > s.suspectAt {
 		s.detector.Latency.Observe(now.Sub(request.sentAt))
 		s.sampledAt = now
 	}
@@ -130,6 +132,9 @@ func (s *Session) checkLiveness(now clock.Instant) {
 	s.detector.Excuse(now, &s.pool.Timers)
 	if s.detector.Check(now) {
 		s.sendProbe(now)
+	}
+	if s.detector.State() == liveness.Suspect {
+		s.suspectAt = now
 	}
 	if s.detector.State() == liveness.Dead {
 		s.pool.Remove(now, s)
