@@ -13,7 +13,7 @@ The causes were found by printing the slowest sample of each quarter of a second
 
 | Cause | Evidence | Change | Echo p50 / p99, before | After |
 |---|---|---|---|---|
-| Each hop kept its target of 9 ms, and as much again where it took a busy processor for foreign traffic | The delay followed the limit: 54 / 85 without a bound, 10 / 38 at 256 KB, 4.8 / 21 at 64 KB, 3.4 / 19 at 16 KB | A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus 32 KiB | `send`: 46 / 86 | 2.6 to 4.2 / 10 to 14 |
+| Each hop kept its target of 9 ms, and as much again where it took a busy processor for foreign traffic | The delay followed the limit: 54 / 85 without a bound, 10 / 38 at 256 KB, 4.8 / 21 at 64 KB, 3.4 / 19 at 16 KB | A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus 32 KiB, and later 16 | `send`: 46 / 86 | 2.6 to 4.2 / 10 to 14 |
 | Linux tries every even port before an odd one | The `dial` flood stopped at 14,100 connections in every run, with a pause of 860 ms. Half of the range is 14,116 | `IP_LOCAL_PORT_RANGE` on a host's sockets | `dial`: 3.2 / 474 | 2.0 / 7.0, with the next change |
 | One identity's burst of opens took every processor, in the host and in the server behind it | A steady 45 to 57 ms for a connect, before that pause | A host offers one identity 2,000 new streams a second, and a router relays its requests at that pace | `dial`, slowest connect of a quarter second: 45 to 57 | 4 to 14 |
 | The kernel's descriptor table doubles, and waits for an RCU grace period each time | In the `open` flood, pauses of 35 to 72 ms at doubling intervals | Servers grow the table at start | `open`, connect p99: 53 | 20 |
@@ -26,8 +26,11 @@ The pace was first 8 operations in each 4 ms. Even spacing gave an echo p99 of 6
 ## What the ceiling costs
 
 On this path the flood's goodput fell from 2.1 Gbit/s to between 0.7 and 1.2, because each hop now waits for its acknowledgments and writes in smaller pieces.
-So it applies only to a hop that has carried two identities within a minute. It cannot bind on a line of 100 Mbit/s or less with a round trip over 0.2 ms,
+So it applies only to a hop that has carried two identities within a minute. It cannot bind on a line of 100 Mbit/s or less with a round trip over 0.3 ms,
 nor below 5 Gbit/s on a path whose delay is distance. `bench link` at 90 and 95 Mbit/s still gave 97 to 99% of direct TCP's goodput.
+
+On a quiet 32-core machine, three runs of 10 s each, 16 KiB instead of 32 took the median echo p99 from 5.9 to 5.3 in `send` and from 7.2 to 6.4 in `unread-upload`, beside an idle 3.0.
+It cost 6% and 24% of the floods' goodput. I kept it, because the target is about the neighbor.
 
 The price of the exception: a neighbor that has been silent for over a minute finds the long queue with its first frames.
 
@@ -37,7 +40,9 @@ The price of the exception: a neighbor that has been silent for over a minute fi
 |---|---|
 | A fixed rate for a shared hop, in large writes | No better for the same goodput: 2.7 / 11 at 690 Mbit/s, and 2.2 / 5.7 at 360. A fixed rate also fits only one speed of processor. A trial of five lines, not committed. |
 | A smaller ceiling, 16 KiB with no term for distance | 2.4 / 7.0 at 540 Mbit/s, but it would starve any hop that is not loopback |
-| 16 KiB instead of 32, and 1,250 operations a second, beside the heap's floor | 7.2; 8.9; 8.8; 9.3 in the same runs, so no gain, for a quarter less goodput |
+| 16 KiB instead of 32, and 1,250 operations a second, beside the heap's floor | 7.2; 8.9; 8.8; 9.3 in the same runs, so no gain, for a quarter less goodput. But the host withheld processors in those runs: see below. |
+| Reads of at most 64 KiB | No change |
+| All processors from the start, instead of one until there is load | No change beyond the runs' spread |
 | Longer intervals between probes | No change in latency or CPU |
 | A lower target delay for short hops | Not built. At this scale a sample is mostly wake-up noise, and the drain would call it foreign. |
 | A rate limit on opens that refuses | Not built. A burst large enough for a gateway's 10,000 flows covers the whole flood, and a refused flood retries without a pause. |

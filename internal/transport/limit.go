@@ -16,7 +16,7 @@ const (
 
 	// A hop of several identities has at most its base round trip at 5 Gbit/s in flight, plus sharedQueueSize.
 	sharedBytesPerMicrosecond = 625
-	sharedQueueSize           = 32 << 10
+	sharedQueueSize           = 16 << 10
 	// lateBytesPerMicrosecond is the rate that such a hop keeps, however long its ends wait for their CPU.
 	lateBytesPerMicrosecond = 2
 
