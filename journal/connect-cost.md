@@ -79,7 +79,7 @@ The profile has no single large cost: handshakes are 21%, dials 10%, and the col
 Wrong guesses: a stale alternate route at the host, the endpoint's probe budget (every slow stream had credit), and a regression behind the ingress's figure (commit 77bbd61 has 760 ms on the same VM).
 The gaps over 1 s did not occur in the logged runs, so that the second cause explains them is an inference.
 
-Not changed: a host whose replies are all deferred never measures its round trip. It keeps the open's estimate, which in the slow streams was 109 to 248 ms where the client measured 38 to 80, and its own timeouts are as much longer.
+Not changed: a host whose replies are all deferred never measures its round trip. It keeps the open's estimate, which in the slow streams was 109 to 248 ms where the client measured 38 to 80, and its own timeouts are as much longer. This was [fixed later](busy-host.md#three-faults).
 
 ## One connection through `proxy` and `host`
 
