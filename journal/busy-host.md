@@ -53,7 +53,7 @@ Rows with * remove one change from the finished code, with 100,000 streams and 1
 | * An idle stream keeps a snapshot of 96 bytes, and returns its machine and timer to a pool | 1,385 B a stream and caller | 890 B. No change in the time of a collection |
 | * A timer whose deadline has moved by over 1 s is postponed, and does not fire early | Within the noise | Kept, because it saves a wake-up for each reply |
 | Sweeps, audits, denials, expiry and route changes take 128 entries (an audit 1,024) in each step, and timers release the lock after 200 µs | A hold of 201 ms | 1.3 ms |
-| Due timers then pause for 200 µs if somebody waits for the lock | Echo p99 188 ms during those steps | 1.5 ms |
+| Due timers then pause for 200 µs if somebody waits for the lock | Echo p99 188 ms during those steps | 1.5 ms, measured together with the event loop |
 | One string for a caller's name and attributes, no range for stream numbers in order, no `sync.Cond` or queue while unused | 1,538 B, and 2,063 ms of CPU for a collection | With the snapshot: 876 B and 1,292 ms |
 | Maps hold slots instead of pointers, and the pointers lie in order of insertion | 1,292 ms | 421 ms in the next run, and 500 to 850 in later ones |
 | Ed25519 checks by `curve25519-voi`, which controllers already use | 55 µs each, two for a handshake | 39 µs. It adds 240 KB and 0.4 ms of start-up to an SDK program |
@@ -96,7 +96,7 @@ was rejected for the second fault: a lone late acknowledgment waits up to 400 ms
 
 | Limit | Why |
 |---|---|
-| 0.45 ms and 33 KB of garbage for each connect | Two Diffie-Hellman operations, one key and two signature checks take 0.2 to 0.28 ms, which is 14,000 to 20,000 a second on 4 cores. Half of the garbage is the HMACs inside `crypto/hpke`. Sharing one ephemeral key between the two messages would save the client a key, but that package cannot. |
+| 0.45 ms and 33 KB of garbage for each connect | Two Diffie-Hellman operations, one key and two signature checks take 0.2 to 0.26 ms, which is 15,000 to 20,000 a second on 4 cores. Half of the garbage is the HMACs inside `crypto/hpke`. Sharing one ephemeral key between the two messages would save the client a key, but that package cannot. |
 | 880 B for each stream and caller | The stream has 288, of which 64 are keys, its `Conn` 64, the session, caller and account 320, and maps 140. The cipher cache adds 23 MB. A further stream of a known caller takes about 490. |
 | `Listener.Close` resets all streams in one hold | Its callers withdraw the binding next, and the resets must go first. It delays the other listeners of that client once. |
 | A revocation that names a present identity walks an egress's accesses, 15 ms for 270,000 | Not changed: it is rare. |
