@@ -6,7 +6,7 @@ v0.3.0 missed T10, T11, T13 and T14, and T9 on a disturbed machine: see [the mea
 controller, so the aim was to remove waste until the floors hold.
 
 "Small" runs have the controller on 2 cores of a busy 32-core VM. "Full" runs have it on 8 cores of a VM of its own, with a second benchmark on the
-other 16 cores. Every figure is from one run unless several are listed. One full session was lost, because the host withheld a quarter of the processor time.
+other 16 cores. Every figure is from one run unless several are listed. One set of full runs was lost, because the host withheld a quarter of the processor time.
 
 ## The benchmark was easier than a real network
 
@@ -51,6 +51,7 @@ would skip about 60% of the sweeps' 5%, by estimate. A larger `GOGC` would make 
 | Standard library | 32,521 | 219 |
 | curve25519-voi verifies | 36,538 | 192 |
 | It also signs session tokens (a trial, limited by the generator) | 44,020 | 152 |
+| The same, committed (519522b), on a host that withheld 5% | 41,404 | 160 |
 
 Alone, verification took 70 to 76 µs against 40 to 58, and signing 22 to 32 against 13 to 15. The library's last release is from 2023, so I first kept private keys
 away from it, and that was not enough. Tests compare both functions with the standard library, on points of small order too.
@@ -97,5 +98,8 @@ devices wait for, and `answered_share`.
 | The same | 365,000 | 99% | 118% | 7.7 s | 0.8 s |
 | Queued as soon as sockets wait, on 4 workers (3245271) | 365,000 | 73% | 92% | 5.1 s | 0.3 s |
 | The same | 455,340, searched | 43% | 49% | over 9 s | 3.5 s |
+| Inline within the budget, on 4 workers (519522b, chosen) | 319,594, searched | 133% | 145% | 4.4 s | 0.8 s |
 
 I expected queueing to protect dials at no cost. It gave them nearly every processor, and a dial costs several times as much as a reported circuit. The next commit removes it.
+The longest gap between two statuses under overload was 0.7 to 1.3 s without it, and 0.7 to 0.8 s with it.
+Logins kept 86%, 99% and 80% of their rate in three runs of different commits, and recovered in 0.1 s.
