@@ -116,3 +116,27 @@ func TestHeldOpenIsRepeatedOnlyWhenItMayHaveBeenDropped(t *testing.T) {
 		t.Errorf("accepted_count=%d error=%v, expected one stream", len(n.accepted), client.endError)
 	}
 }
+
+func TestOneStallDoesNotDelayLaterRepairsAsLong(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	n.run(time.Second)
+	// Both processes stop for 20 s while the data is on its way.
+	must(client.Write(n.now, getContent(0, 4<<10)))
+	n.timers.MeasureGrace = func() time.Duration { return time.Minute }
+	n.intercept = func(frame *testFrame) bool {
+		held := *frame
+		n.schedule(20*time.Second, func() { n.deliver(held) })
+		return false
+	}
+	n.run(time.Second)
+	n.intercept = nil
+	n.run(20 * time.Second)
+	n.timers.MeasureGrace = nil
+	n.readAll(host)
+	n.setRouteDown(protocol.RouteFirst, true)
+	must(client.Write(n.now, []byte("request")))
+	if elapsed := n.runUntil(time.Minute, host.IsReadable); elapsed > 6*time.Second {
+		t.Errorf("the repair took %s, expected at most 6s", elapsed)
+	}
+}

@@ -258,7 +258,7 @@ func (m *Machine) observeRoundTrip(now, sentAt clock.Instant) {
 	if !m.isMeasured {
 		m.latency = liveness.Estimator{}
 	}
-	m.latency.Observe(now.Sub(sentAt))
+	m.latency.Observe(min(now.Sub(sentAt), max(minSampleBound, 2*m.latency.Timeout(0))))
 	m.measuredAt = now
 	m.isMeasured = true
 }

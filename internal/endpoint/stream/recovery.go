@@ -20,6 +20,8 @@ const (
 	maxProbeInterval = 2 * time.Second
 	// maxIdleProbeInterval bounds the backoff of probes for a closed window.
 	maxIdleProbeInterval = 4 * time.Second
+	// A round trip counts as at most twice the timeout, or minSampleBound. Otherwise one stall of a process would delay each later repair as long.
+	minSampleBound = 4 * time.Second
 	// queueMemory is the idle time after which the queueing in past round trips no longer counts.
 	queueMemory = 5 * time.Second
 	// maxRepairSize bounds the data that a probe repeats.
