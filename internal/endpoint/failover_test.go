@@ -463,3 +463,28 @@ func TestLastAcknowledgmentFollowsCloseOfCircuit(t *testing.T) {
 		t.Errorf("host_ended=%t error = %v, expected a complete stream", host.HasEnded(), host.Err())
 	}
 }
+
+// The answer to a repeated open also acknowledges data, which resets the backoff.
+func TestResumptionTakesNoRoundTripFromOutage(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	setRoutesDown := func(isDown bool) {
+		n.setRouteDown(protocol.RouteFirst, isDown)
+		n.setRouteDown(protocol.RouteSecond, isDown)
+	}
+	setRoutesDown(true)
+	must(client.Write(n.now, []byte("first")))
+	client.openCircuit()
+	n.run(4 * time.Second)
+	setRoutesDown(false)
+	n.runUntil(time.Minute, client.IsAnswered)
+	if received := n.readAll(host); received != "first" {
+		t.Fatalf("received = %q", received)
+	}
+	setRoutesDown(true)
+	must(client.Write(n.now, []byte("second")))
+	setRoutesDown(false)
+	if elapsed := n.runUntil(time.Minute, host.IsReadable); elapsed > 4*testRoundTrip {
+		t.Errorf("the repair of a lost segment took %s", elapsed)
+	}
+}

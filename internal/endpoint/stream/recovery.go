@@ -64,6 +64,8 @@ type recovery struct {
 	idleProbeCount uint8
 	// isDeferred says that all that is in flight is one segment with FlagAckLater. isHurried forbids that for a close.
 	isDeferred, isHurried bool
+	// isRequestOverdue says that a timeout has followed request. The echo of a later segment then measures an outage.
+	isRequestOverdue bool
 }
 
 func (r *recovery) reset() { *r = recovery{overdueAt: clock.Never, moveAt: clock.Never} }
@@ -185,6 +187,7 @@ func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 		m.transmitRequest(now, 0, Segment{Flags: FlagAckNow, Offset: m.sender.next})
 		return false
 	}
+	r.isRequestOverdue = true
 	if r.moveAt != clock.Never || m.leaveFailedRoute(now) {
 		return false
 	}
@@ -219,6 +222,7 @@ func (m *Machine) transmitRequest(now clock.Instant, flags protocol.Flags, outgo
 	m.transmit(now, m.route, flags, outgoing)
 	m.recovery.request = m.counter
 	m.recovery.requestedAt = now
+	m.recovery.isRequestOverdue = false
 }
 
 // sendLossProbe queues an empty segment behind the data. It draws FlagGap if some is missing.
@@ -282,7 +286,7 @@ func (m *Machine) updateRoute(now clock.Instant, route Route, incoming *Segment,
 
 func (m *Machine) completeRequest(now clock.Instant, incoming *Segment) {
 	r := &m.recovery
-	if incoming.Echo == r.request || r.timeoutCount == 0 {
+	if incoming.Echo == r.request || !r.isRequestOverdue {
 		m.observeRoundTrip(now, r.requestedAt)
 	}
 	r.request = 0
