@@ -63,3 +63,5 @@ The history showed dials and logins with equal delays, and admission is all that
 | `TestPromises` | Under the race detector its clients got no CPU for 65% of the run, which voids it. Every other check passed. | `make test` runs it without the detector, and two such runs excluded 33% and 23%. The nodes never ran under it. The directed tests and the SDK's own still do. |
 
 The author of this review made these two changes, so they have had no second review themselves.
+
+At 10a7e2b `make test` passes on 2 cores, in 14.5 minutes with most of its build cached.
