@@ -40,6 +40,8 @@ func (r *Router) updateControllerDialers() {
 func (r *Router) maintainControl(ctx context.Context, address string) {
 	// A restarted member waits only 2 s for routers to witness its disk.
 	backoff := liveness.Backoff{Min: 200 * time.Millisecond, Max: time.Second}
+	// Each refusal costs a controller a TLS handshake, and thousands of unknown routers would starve its writes.
+	refusalBackoff := liveness.Backoff{Min: backoff.Min, Max: 8 * time.Second}
 	var loggedCode apierror.Code
 	for ; ctx.Err() == nil; backoff.Wait(ctx) {
 		var isComplete bool
@@ -55,6 +57,11 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 		if ctx.Err() == nil && (hasAnswered || code != loggedCode) {
 			loggedCode = code
 			r.logger.Warn("no connection to controller", "address", address, "error", err)
+		}
+		if code == apierror.Unauthenticated {
+			refusalBackoff.Wait(ctx)
+		} else {
+			refusalBackoff.Reset()
 		}
 		if code == apierror.Conflict {
 			r.suspendLinks()
