@@ -92,3 +92,31 @@ Four cores of the same VM, one router, a median of 300 and 3 s of download, thre
 
 The runs differ more than the versions do. The sender is one goroutine at 98% of a core: 42% system calls, 30% AES-GCM for the stream and for TLS, 16% copies.
 On a busy machine, segments of 64 KiB changed nothing (2,915 to 2,953 Mbit/s against 2,573 to 3,093), and handing TLS and the write to another goroutine was slower (2,045 to 2,497). Neither was kept, nor measured on a quiet machine.
+
+## The profile by category, before and after the event loop
+
+`perf` at 999 Hz for 8 s of `region-fire.yaml --scale 0.06 --seed 21` without faults, on 8 of 32 cores, one run each, with the controllers. Each sample goes to its kernel entry, or to its innermost known package.
+[The event loop](event-loop.md) has each change by itself.
+
+| ms of CPU for each connect | 1faf3cd | After | Share now |
+|---|---|---|---|
+| The product's code: endpoints 0.43, transport 0.40, routers 0.39, devices 0.15, controllers 0.13, the loop and others 0.31 | 1.76 | 1.80 | 34% |
+| Wake-ups: Go's scheduler, futexes, epoll, the monitor thread, interrupts | 1.65 | 1.20 | 22% |
+| The kernel's socket writes and reads | 1.20 | 0.93 | 17% |
+| Allocation, collection, stack growth | 0.57 | 0.48 | 9% |
+| The simulator: delay lines, generator, history | 0.66 | 0.43 | 8% |
+| TLS records | 0.38 | 0.34 | 6% |
+| Public keys | 0.24 | 0.18 | 3% |
+| **All** | **6.46** | **5.37** | |
+
+The simulator's own share of the saving is 0.23 ms, and part of the collector's 0.08 ms. The set-up went from 59 to 39 s, also by cheaper handshakes.
+
+**Half was not reached.** A connect still takes 44 writes. A forwarded frame costs 26 to 35 µs, nearly all of it first accesses to cold memory: the socket, two TLS states, the connection and the link.
+Without any wake-up the figure would be 4.2 ms, and at the roofline's 29 writes about 3 ms. The other 15 writes buy the second route of an open, the devices' check of their router, and the controllers' statuses.
+
+The gain depends on what the VM's other cores do, because they share its cache. Alternating runs at scale 0.025 on 4 cores, while the load average was 56 to 96 and other processes ran on those cores,
+took 7.77, 7.06 and 6.80 ms before, and 5.59, 6.57 and 7.07 ms at 1aa2354. `hot-service.yaml --scale 0.25` took 5.98 and 4.43 ms.
+
+The whole fire at scale 0.07 passes on 8 cores (139a708, seed 91): 5.46 cores, of which the controllers' 1.15 hardly depend on the scale, and a warm p99.9 of 168 ms after the fire.
+Scale 0.1 was not run there: it would need about 7.3 cores.
+Its slowest connects, 0.5 to 2 s, all started 30 to 75 ms before a transit router's death. 1faf3cd has such connects too. Probably their reply is lost, and an open is first repeated at its second timeout.

@@ -100,3 +100,22 @@ The same variant at scale 0.06, which needs 5.9 cores, was normal 3 s after the 
 Wrong guesses: a garbage collection behind the stalls of 12 s, and the hosts' probes, which are a quarter of a starved router's frames but do not decide the outcome.
 
 `site-outages.yaml` was void because both ends of about 2,000 TLS handshakes, after the pause and after the power cut, run in the process that also starts the arrivals. Its lag is 345 and 49 ms in those seconds and under 8 ms in the others.
+It passed on 4 cores with a p99 lag of 9.7 ms, which is close to the limit. `hot-service.yaml --scale 0.25` passed with 1.6 ms, and had 4.9 ms before the event loop. At scale 1 it needs about 7 cores, and was not run.
+
+## The results
+
+The fire is its first 90 s at scale 0.04, which needs 3.0 to 3.4 cores after the fire. It was released to 4 cores at about 75 s. The VM's other cores were busy.
+
+| Run | Served after the fire, warm; cold | Streams lost | Warm p99.9 from 5 s after the release |
+|---|---|---|---|
+| `overload.yaml`, 4 cores | 75%; 85% | 0, and it passes | 90 ms |
+| The fire on 2 cores, 36723cb | 51%; 52% | 0 | 133 ms |
+| The same at 1aa2354 | 70%; 70% | 0 | Still overloaded. The processes used only 2.1 cores, so the release may have failed. |
+| The same again | 88%; 86% | 0 | 974 ms, none failed. The VM's load average was 96, and the processes used 2.85 cores. |
+| The fire on 1 core, 775856d | 8%; 8% | 2 | 131 ms |
+| The same at 1aa2354 | 5%; 5% | **14** of about 74,000 | 860 ms, none failed |
+
+On 2 cores streams still stall, for up to 2 to 10 s, so P5 fails in those runs.
+
+The 2 streams had measured a round trip of 39 s, and then waited as long to probe a dead route. A sample now counts as at most 4 s or twice the timeout.
+**The 14 are not traced.** Those in the log belong to two devices, and their hosts had reset them. Probably those devices lost their connection, and could not resume within 26 s while a round took 10 s or more.
