@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // cutSite separates the routers 1 and 2 from every other router and from the controllers.
@@ -190,6 +192,44 @@ func TestSecondLossOfLinksIsFoundAsFast(t *testing.T) {
 		s.runFor(5 * time.Second)
 		if name := s.client.machine.Router(); name != "router-1" {
 			t.Fatalf("the client is at %s, expected router-1", name)
+		}
+	}
+}
+
+// One router of the site regains its controllers, and the direct link stays its only link. The case "none" shows that it still carries open streams.
+func TestDirectLinkOutlastsNoRevocation(t *testing.T) {
+	for name, revoke := range map[string]func(s *script, uninformed *router){
+		"none":   func(*script, *router) {},
+		"dial":   func(s *script, _ *router) { s.revoke(permission{apiv1.Action_ACTION_DIAL, s.client, "beta"}) },
+		"bind":   func(s *script, _ *router) { s.revoke(permission{apiv1.Action_ACTION_BIND, s.host, "beta"}) },
+		"block":  func(s *script, _ *router) { s.block(s.client, s.findLeader()) },
+		"router": func(s *script, uninformed *router) { s.commit(newDeletion(apiv1.Kind_KIND_ROUTER, uninformed.name)) },
+	} {
+		for _, informedID := range []int{1, 2} {
+			t.Run(fmt.Sprintf("%s, informed_router_id=%d", name, informedID), func(t *testing.T) {
+				s, idle := newSiteScript(t)
+				s.cut(s.listRouters(1, 2), s.listRouters(5, 6, 7), false)
+				s.cut(s.listRouters(3-informedID), s.listProcesses(isController), false)
+				heal := s.cut(s.listRouters(informedID), s.listProcesses(isController), false)
+				s.runFor(20 * time.Second)
+				s.expectSiteRequest(time.Second)
+				s.expectDelivery(idle.client, time.Second)
+				revoke(s, s.findRouter(3-informedID))
+				s.runFor(time.Second)
+				heal()
+				s.waitUntil("the router has a controller", time.Minute, s.findRouter(informedID).node.Pool.IsAvailable)
+				s.runFor(healthyRevocationBound)
+				started := s.client.dial("beta", requestPattern)
+				ends := slices.DeleteFunc([]*streamEnd{idle.client, idle.hosts[0]}, func(end *streamEnd) bool { return end.err != nil })
+				for _, end := range ends {
+					end.write(100)
+				}
+				s.runFor(time.Second)
+				isDelivered := slices.ContainsFunc(ends, func(end *streamEnd) bool { return len(end.unread) == 0 })
+				if isAllowed := name == "none"; isDelivered != isAllowed || len(started.hosts) > 0 && !isAllowed {
+					t.Errorf("is_delivered=%t host_count=%d, expected is_allowed=%t", isDelivered, len(started.hosts), isAllowed)
+				}
+			})
 		}
 	}
 }
