@@ -133,8 +133,10 @@ func (w *world) listSurvivors() (survivors []*streamEnd) {
 // checkLeaks requires that each open stream has one circuit, which exactly its owner records, and that nothing else is held.
 func (w *world) checkLeaks() {
 	// An ingress may be returning its circuits to a nearer controller, whose predecessor hears of that in a heartbeat.
-	for takeoverCount := -1; takeoverCount != w.counts["takeovers"]; w.runFor(2 * protocol.HeartbeatInterval) {
-		takeoverCount = w.counts["takeovers"]
+	// A device may be returning its streams to its preferred router, and the old circuits' ends wait for the next report.
+	countMoves := func() int { return w.counts["takeovers"] + w.counts["opened circuits"] }
+	for moveCount := -1; moveCount != countMoves(); w.runFor(2 * protocol.HeartbeatInterval) {
+		moveCount = countMoves()
 	}
 	for _, t := range w.transfers {
 		openCount := 0
