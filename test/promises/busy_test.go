@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -38,7 +39,7 @@ func exchangeBursts(ctx context.Context, connection *sdk.Conn, id uint64, random
 		_ = connection.Abort()
 	}
 	if writeErr := <-written; writeErr != nil || code != codeEOF || receivedSize != sentSize {
-		return fmt.Errorf("stream_id=%d code=%s sent_size=%d received_size=%d read_error=%v write_error=%v", id, code, sentSize, receivedSize, readErr, writeErr)
+		return fmt.Errorf("stream_id=%d code=%s sent_size=%d received_size=%d error=%w", id, code, sentSize, receivedSize, errors.Join(readErr, writeErr))
 	}
 	return nil
 }
@@ -123,7 +124,7 @@ func TestBusyProcessesKeepStreamsAndReleaseDescriptors(t *testing.T) {
 	c.requireNoError(waitUntil(convergenceTimeout, func() error {
 		for _, n := range observed {
 			if count, err := countDescriptors(n); err != nil || count > initialCounts[n]+descriptorSlack {
-				return fmt.Errorf("%s has descriptor_count=%d, expected about %d: error=%v", n.Name, count, initialCounts[n], err)
+				return fmt.Errorf("%s has descriptor_count=%d, expected about %d: error=%w", n.Name, count, initialCounts[n], err)
 			}
 		}
 		return nil

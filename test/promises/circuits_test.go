@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -287,4 +288,44 @@ func TestDialSucceedsJustAfterItsGrant(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The survivors keep their routers' connections, so only their announcement of the lost indexes outdates the caches.
+func TestRecoveryEndsGrantThatItUndoes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, t.TempDir(), 10*time.Minute)
+	c.startRelays()
+	unaffected := c.openPairs(c.openDialer(), "unaffected", "", 1)[0]
+	grantee := c.openClient("grantee", "none", sdk.WithRouters(ingressRouter))
+	// Revoking a circuit also outdates its session, so idleGrantee holds none.
+	idleGrantee := c.openClient("idle-grantee", "none", sdk.WithRouters(ingressRouter))
+	c.waitForReplication()
+	lost, survivors := c.Controllers[:3], c.Controllers[3:]
+	c.partitionNodes(lost, survivors)
+	grantAndDial := func(client *sdk.Client) (connection net.Conn) {
+		c.requireNoError(waitUntil(convergenceTimeout, func() (err error) {
+			if _, err = c.runAsAdmin(formatIdentity(client.Name(), "device"), "apply", "-f", "-"); err == nil {
+				connection, err = client.Dial(t.Context(), echoService)
+			}
+			return err
+		}))
+		return connection
+	}
+	abortConnection(grantAndDial(idleGrantee))
+	connection := grantAndDial(grantee)
+	for _, n := range lost {
+		n.terminate(syscall.SIGKILL)
+	}
+	c.requireNoError(waitUntil(convergenceTimeout, func() error {
+		_, err := runHoldfast("", "cluster", "recover", "--data-dir", survivors[0].DataDirectory, "--survivors", strings.Join(listNames(survivors), ","), "--confirm")
+		return err
+	}))
+	c.requireIdleReset(connection, degradedRevocationBound)
+	time.Sleep(revocationBound)
+	for _, service := range []string{echoService, tunnelService, routerService} {
+		if result := c.performDial(idleGrantee, service); result.Connected {
+			t.Errorf("a dial of service=%s succeeded after the recovery had undone its grant", service)
+		}
+	}
+	c.requireTransfer(unaffected)
 }
