@@ -231,6 +231,10 @@ func (w *world) restoreAll() {
 		p.restart()
 	}
 	w.runFor(2 * time.Second)
+	// Only a committed block can be lifted, and the routers that carry one to the leader may have just reconnected.
+	if slices.ContainsFunc(w.blocks, func(pending *pendingBlock) bool { return pending.index == 0 }) {
+		w.runFor(2 * time.Second)
+	}
 	for _, d := range w.devices {
 		d.rejectionRate = 0
 		w.grant(permission{holder: d})
