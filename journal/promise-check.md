@@ -210,3 +210,57 @@ One run of seed 1 on ae50611, at a load average of 126, stalled two streams for 
 | The 0.5% limit on ineligible connects is derived from the faults | Weaker: eight older scenarios lost it. They now set `keeps_endpoints`, and a test lists the four that may lift it. |
 | A large reply fails only on a stall | As strict for every reply that was possible before. A larger one has no overall deadline. |
 | `overloaded: true` | Only the new `overload` scenario uses it, and only stalls wholly inside the window are excused. The manual said more, and was corrected. |
+
+## Fourth check: the event loop, idle streams, recovery and direct links
+
+A fourth model, which had written none of the product, read the changes since 1faf3cd for ways to outlast a revocation, to lose or repeat a byte,
+to reuse a nonce, and to hang or leak. It found none, and no run showed one.
+
+### Faults found
+
+| Fault | Found by | State |
+|---|---|---|
+| A stream that resumed across an outage took the outage for its round trip. The answer to a repeated open also acknowledged data, which reset the count of timeouts that guarded the sample. After 4 s without routes, the next lost segment took 8.5 s to repair. | Seed 3812 of the endpoint's simulation, where the host had forgotten a completed stream before its client asked again | Fixed in a84490d |
+| A controller that has restarted, and that none of a host's routers reaches, issues a ticket with no listener. That replaces the ingress's working one, so dials get `NO_TERMINATOR` where with no controller they succeed. | Seed 950857 of the data plane's simulation | **Open** |
+
+To repeat the second: connect once, crash every controller, cut the host's two routers off from them, restart them, and dial 15 s later. Without the restart the dial succeeds.
+The ingress cannot just keep its ticket, because an empty one also announces a revoked bind or a closed listener. The ticket would have to say which routers its issuer has not heard since its start,
+and the ingress keep their listeners until their passes expire or a revocation names them.
+
+### New checks
+
+| Check | Why the seeded runs miss it | Control |
+|---|---|---|
+| 192 streams of 64 clients alternate between bursts and idleness, beside bursts of 64 dials, while routers are killed and paused. Routers and hosts must then release their descriptors. | They have too few connections for a process to poll in ticks, and too few dials for pacing. | No defect was planted. It also passed 60 s of faults with every process under the race detector. |
+| A recovery undoes a grant, and the survivors keep their routers' connections. | No episode uses a grant that is then lost. | It fails if `Changes.lost` is not sent. |
+| One router of a cut-off site learns of a revocation, a block or the other's deletion, in the simulation. | Direct links are rare: 135 attempts in 6,000 seeds. | Without a revocation, the stream must still carry data. |
+
+The first versions of the last two could not fail. Revoking a circuit also outdates its session, so the dial needs a second identity that holds none.
+And a direct link ends 5 s after a controller's return, before the 10 s that the test waited. So a site that has a controller but no transit router is served worse than one that has neither.
+
+### Runs
+
+Each seed ran for about 4 minutes, with `-duration 150s`. Seeds 1004, 1005, 1013, 1023 and 1041 had `-partitions`, 1014 `-uncached edge` and 1023 `-uncached none`.
+
+| Seeds | Code | Cores for each | Excluded time | Faults | Writes | Dials | Recoveries | Failed |
+|---|---|---|---|---|---|---|---|---|
+| 1001 to 1005 | 775856d | 1.8 | 35 to 76 s | 512 | 76,775 | 110,017 | 14 | 1002 |
+| 1011 to 1014 | a84490d | 3.3 | 1 to 5 s | 522 | 59,841 | 88,902 | 8 | none |
+| 1021 to 1023 | just before fe8e07f | 3 | 11 to 42 s | 307 | 46,228 | 64,001 | 5 | 1021 |
+| 1031 to 1033 | the same | 4.3 | 1 s | 503 | 41,781 | 63,164 | 10 | none |
+| 1041, 1042; 1002 and 1021 again | fe8e07f | 3.8 | 1 to 2 s | 668 | 57,917 | 87,934 | 12 | none |
+
+**Seeds 1002 and 1021 got `NOT_READY` after the 3 s that a restart is allowed.** On starved cores the controller took 1.2 and 2.3 s to listen, and then waited its 2 s for witnesses.
+Replaying a log of 21 MB takes 0.5 s on a free core, as it did at 1faf3cd. The profile is flat: reading the log in one allocation gained about a tenth, and was not kept.
+The allowance is unchanged, so a slow machine can fail in the same way. The two seeds were repeated only to test that explanation, and their passing fixes nothing.
+
+The data plane's simulation ran 33,500 new seeds, of which three failed. The endpoint's ran 6,000 with one failure, and 30,000 with the fix and none.
+
+### Tests that changed after a failure
+
+The model that wrote these two changes also found the failures, so they still need a review.
+
+| Change | Reason |
+|---|---|
+| The leak check also waits while streams move to another ingress | In seed 811851 a device returned to its preferred router 59 s after the last fault. The check ran 0.3 s after the old circuits had closed, inside the 500 ms for their report. A planted leak fails 13 of 20 seeds before and after. |
+| The end of the faults waits 2 s more for a block that is still pending | In seed 951399 the block committed just after the test had tried to lift it, so the device was rightly denied. |
