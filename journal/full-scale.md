@@ -63,7 +63,7 @@ So whether a run passes depends on the busiest hosting processes and the machine
 One attempt to lose the east's routers and hosts too at full scale says nothing: the east's devices had not finished their set-up when it began.
 [Scale 5 of `region-loss.yaml`](region-loss.md) is the largest valid run of that kind.
 
-## What remains in the tail
+## The tail at a725734
 
 The slow connects of every run, listed by second, shard and service, fall into three groups.
 
@@ -74,4 +74,50 @@ The slow connects of every run, listed by second, shard and service, fall into t
 | Paths through a dead router | 50 s, 55 s and 60 s | The repair itself. |
 
 The hottest host's process used 2.3 cores with its two routers, and held its lock about 45% of the time: 47 s of 200 for incoming frames, 12 s for timers, and the rest for the application's calls.
-Public-key work is a quarter of its CPU, and runs outside the lock. The next step is one lock for each group of ingresses, or a second host for such a service.
+Public-key work is a quarter of its CPU, and runs outside the lock. [The busy host](busy-host.md) has what followed.
+
+## After the busy host and the event loop, at 5b2267c
+
+121 virtual machines with 384 cores, and the simulator's defaults in every process. The budget for machines allowed about three runs, and three set-ups failed.
+
+| Set-up | Cause |
+|---|---|
+| Two attempts at the reference run | To save cores I gave the east's controllers 4 instead of 8. The configuration's routers are applied last, so 4,000 routers were refused meanwhile, and each tried every controller again within a second. The handshakes saturated the leader and its network, writes lost their quorum, and the configuration took 84 s instead of 22. I then started the edge shards later. A refused router now backs off to 8 s (74acc65), which was not run at this scale. |
+| `region-fire-recover.yaml`, twice | My mistake: it started while some workers of the run before still held their ports. **The fix for the slow connects after a recovery has therefore not run at full scale.** |
+
+### The reference scenario, seed 92, once
+
+**It passed every check.** None of 3,001,143 connects failed or was repeated, and no stream was lost or stalled. The hottest host's slowest connect outside a fault took 353 ms, where it had stalled for seconds.
+
+| | p99.9 before the fire, warm / cold | After the fire | One survivor | After the return | T3 | T4 transit; egress | T5 | T6 | T7, MiB | Cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5b2267c | 136 / 201 | 301 / 548 | 140 / 552 | 179 / 222 | 1,988; 4,087 | 333; 634 | 265 | 454 | 1,318 | 76: access 42, hosting 18, transit 11, controllers 4 |
+
+The median connect takes 46 ms instead of 40, which is the price of the event loop's tick. Connects over 250 ms, by second:
+
+| Second | Count, warm; cold | Where | Cause |
+|---|---|---|---|
+| 60 to 62 | 1,204; 225 | 3 of 37 access machines have nearly all, and one has 857 | The hosting routers' death. That machine ran at 69% with another 12 to 16% withheld by its host, and the others' slowest connects took about 350 ms. What the three spent their time on was not profiled. |
+| 101 and 102 | 0; 365 | Everywhere | Logins, while the last controller takes over 1.6 million circuits. It used 61% of 8 cores, with 9% withheld. |
+| 21, 35 and 65 | 207; 3 | One to three machines each | The generator of those shards lagged too |
+| 120, 173 and 199 | 758; 1 | The most popular service | Probably its host's collections. The slowest took 353 ms. |
+
+So T1 after the fire is no better than v0.2.0's, and is decided by three seconds on three machines: a report without two shards, one of them among the three, gave 258 ms.
+T3 is set by the last ingresses, and T4 for a reset egress is three times the earlier runs'. I did not find out whether the machines or the new code cause that.
+
+### The east's routers and hosts too, seed 93, once
+
+The reference population with three hosts for each service and a fallback router for each device, for 45 s. Everything in the east dies at 8 s. **The run failed, and did not recover in the 37 s that followed.**
+
+| Devices of | Warm connects failed after the fire | In the last 12 s |
+|---|---|---|
+| East | 193,738 of 210,274 | 90,635 of 101,242 |
+| Central | 62,861 of 69,230 | 30,634 of 33,249 |
+| West | 0 of 77,746, with a p99.9 of 723 ms | 0 of 37,465, with 35 ms |
+
+The simulator sends every device of the east to the central region. Its 7 access machines, with 28 cores of which a sixth was withheld, got 180,000 TLS handshakes and 1.2 million streams to resume on top of their own 58,000 devices.
+They were at 55% before, and stayed saturated. Two processes also reached their 20,000 descriptors. The central devices run in the routers' processes, so admission refused their dials, and the logs name at least 2,500 lost streams.
+The generator lagged by 188 ms, which voids the run's latencies.
+
+Those machines could not have carried four times their load with any software. But goodput should have stayed near their old load, and fell to a third of it.
+That is the saturation by handshakes which [the overload's journal](overload.md) leaves unsolved. A router that refused new devices cheaply, before TLS, would be the next thing to try.
