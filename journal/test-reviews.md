@@ -65,3 +65,13 @@ The history showed dials and logins with equal delays, and admission is all that
 The author of this review made these two changes, so they have had no second review themselves.
 
 At 10a7e2b `make test` passes on 2 cores, in 14.5 minutes with most of its build cached.
+
+## Changes made during the reviews
+
+These were read by someone other than their author.
+
+| Change | Verdict |
+|---|---|
+| The leak check waits until no circuit has opened for two heartbeats (6fdb092) | Accepted. A leak is permanent, so waiting cannot hide one, and circuits that moved for ever would time the test out. |
+| The promise check's clients run without the race detector (a5767a4) | Accepted. Its nodes never ran under it, and its limits are unchanged. |
+| The two-way share of a line is 76%, after one attempt at 80% | Accepted, as stricter than the 72% before. It is below the 90% that T16 asks of one direction, which `docs/transport.md` states. |
