@@ -258,7 +258,7 @@ The data plane's simulation ran 33,500 new seeds, of which three failed. The end
 
 ### Tests that changed after a failure
 
-The model that wrote these two changes also found the failures, so they still need a review.
+The model that wrote these two changes also found the failures, and [a second review](test-reviews.md#changes-made-during-the-reviews) accepted them.
 
 | Change | Reason |
 |---|---|

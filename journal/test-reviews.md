@@ -73,5 +73,6 @@ These were read by someone other than their author.
 | Change | Verdict |
 |---|---|
 | The leak check waits until no circuit has opened for two heartbeats (6fdb092) | Accepted. A leak is permanent, so waiting cannot hide one, and circuits that moved for ever would time the test out. |
+| The simulation waits 2 s more before it lifts a block that is still pending | Accepted. Only a committed block can be lifted, and no limit on the product changed. |
 | The promise check's clients run without the race detector (a5767a4) | Accepted. Its nodes never ran under it, and its limits are unchanged. |
 | The two-way share of a line is 76%, after one attempt at 80% | Accepted, as stricter than the 72% before. It is below the 90% that T16 asks of one direction, which `docs/transport.md` states. |
