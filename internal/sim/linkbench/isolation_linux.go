@@ -67,8 +67,16 @@ type isolationResult struct {
 	Misses         []string `json:"missed"`
 }
 
+// isolationOptions are the flags of "bench isolation".
+type isolationOptions struct {
+	commonOptions
+	// rateMbit and roundTrip describe the site's line. Without a rate there is none.
+	rateMbit  float64
+	roundTrip time.Duration
+}
+
 func newIsolationCommand() *cobra.Command {
-	var options commonOptions
+	var options isolationOptions
 	var knownNames, names []string
 	for _, known := range floods {
 		knownNames = append(knownNames, known.name)
@@ -80,14 +88,15 @@ func newIsolationCommand() *cobra.Command {
 			"The flood uses this program's SDK, so the executable must speak the same protocol version. It needs root.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := errors.Join(options.validate(), checkChoices("flood", names, knownNames...)); err != nil {
+			if err := errors.Join(options.validate(), checkChoices("flood", names, knownNames...),
+				checkRange("rate", []float64{options.rateMbit}, 0, 1000), checkRange("round-trip", []time.Duration{options.roundTrip}, 0, 4*time.Second)); err != nil {
 				return err
 			}
 			var cases []floodName
 			for _, name := range names {
 				cases = append(cases, floodName(name))
 			}
-			results, err := measureCases(command, &options, cases, options.measureIsolation)
+			results, err := measureCases(command, &options.commonOptions, cases, options.measureIsolation)
 			if err != nil {
 				return err
 			}
@@ -96,16 +105,31 @@ func newIsolationCommand() *cobra.Command {
 	}
 	options.addFlags(command)
 	command.Flags().StringSliceVar(&names, "flood", knownNames, "what the one identity does")
+	command.Flags().Float64Var(&options.rateMbit, "rate", 0, "Mbit/s of a line behind which the flood, the others and their router are (default: no line)")
+	command.Flags().DurationVar(&options.roundTrip, "round-trip", defaultRoundTrip, "round trip of that line")
 	return command
 }
 
-func (o *commonOptions) measureIsolation(ctx context.Context, bed *testbed.Testbed, name floodName) (isolationResult, error) {
+// addNamespaces returns one namespace twice if there is no line. accessIP is in site.
+func (o *isolationOptions) addNamespaces(bed *testbed.Testbed) (core, site *testbed.Namespace, accessIP string, err error) {
+	if o.rateMbit > 0 {
+		line := linkOptions{queue: defaultQueue}
+		core, site, err = line.addNamespaces(bed, linkCase{RateMbit: o.rateMbit, RoundTripMs: o.roundTrip.Seconds() * 1000})
+		return core, site, siteIP, err
+	}
+	if core, err = bed.AddNamespace(); err == nil {
+		err = core.ConfigureInterface("lo", coreIP+"/32")
+	}
+	return core, core, coreIP, err
+}
+
+func (o *isolationOptions) measureIsolation(ctx context.Context, bed *testbed.Testbed, name floodName) (isolationResult, error) {
 	result := isolationResult{Flood: name}
 	simulator, err := os.Executable()
 	if err != nil {
 		return result, err
 	}
-	others, err := startNeighbors(ctx, bed, o.executable, simulator)
+	others, err := o.startNeighbors(ctx, bed, simulator)
 	if err != nil {
 		return result, err
 	}
@@ -145,7 +169,8 @@ func (o *commonOptions) measureIsolation(ctx context.Context, bed *testbed.Testb
 
 // neighbors are the identities that share routers and a host with the flood.
 type neighbors struct {
-	network   *network
+	network *network
+	// namespace holds the clients and their router.
 	namespace *testbed.Namespace
 	// nodes are Holdfast's processes.
 	nodes            []*testbed.Process
@@ -160,18 +185,16 @@ type neighbors struct {
 // neighborServiceCount exceeds the number of binds that can be in progress.
 const neighborServiceCount = 2 * int64(workload.RequestTimeout/sessionPeriod)
 
-func startNeighbors(ctx context.Context, bed *testbed.Testbed, executable, simulator string) (n *neighbors, err error) {
-	n = new(neighbors)
-	if n.namespace, err = bed.AddNamespace(); err != nil {
+func (o *isolationOptions) startNeighbors(ctx context.Context, bed *testbed.Testbed, simulator string) (n *neighbors, err error) {
+	core, site, accessIP, err := o.addNamespaces(bed)
+	if err != nil {
 		return nil, err
 	}
-	if err := n.namespace.ConfigureInterface("lo", coreIP+"/32"); err != nil {
+	n = &neighbors{namespace: site}
+	if _, err := core.Start("target", simulator, "bench", "isolation-target"); err != nil {
 		return nil, err
 	}
-	if _, err := n.namespace.Start("target", simulator, "bench", "isolation-target"); err != nil {
-		return nil, err
-	}
-	if n.network, err = startNetwork(ctx, bed, executable, n.namespace, n.namespace, coreIP); err != nil {
+	if n.network, err = startNetwork(ctx, bed, o.executable, core, site, accessIP); err != nil {
 		return nil, err
 	}
 	manifest := "- {kind: Service, name: " + floodServiceName + "}\n"
@@ -188,19 +211,19 @@ func startNeighbors(ctx context.Context, bed *testbed.Testbed, executable, simul
 	if n.coldIdentityFile, err = n.network.EnrollIdentity(ctx, "cold-device"); err != nil {
 		return nil, err
 	}
-	if n.binder, err = n.addClient(ctx, "binder", hostingRouter); err != nil {
+	if n.binder, err = n.addClient(ctx, core, "binder", hostingRouter); err != nil {
 		return nil, err
 	}
-	n.caller, err = n.addClient(ctx, "caller", accessRouter)
+	n.caller, err = n.addClient(ctx, site, "caller", accessRouter)
 	return n, err
 }
 
-func (n *neighbors) addClient(ctx context.Context, name, router string) (*sdk.Client, error) {
+func (n *neighbors) addClient(ctx context.Context, namespace *testbed.Namespace, name, router string) (*sdk.Client, error) {
 	identityFile, err := n.network.EnrollIdentity(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	client, err := sdk.Open(ctx, identityFile, sdk.WithRouters(router), sdk.WithNetwork(n.namespace))
+	client, err := sdk.Open(ctx, identityFile, sdk.WithRouters(router), sdk.WithNetwork(namespace))
 	if err != nil {
 		return nil, err
 	}

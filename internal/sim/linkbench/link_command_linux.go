@@ -17,6 +17,9 @@ const (
 	directionDown = "down"
 	directionUp   = "up"
 	directionBoth = "both"
+
+	defaultRoundTrip = 20 * time.Millisecond
+	defaultQueue     = 50 * time.Millisecond
 )
 
 // linkOptions are the flags of "bench link". Every combination of the lists is a case.
@@ -58,10 +61,10 @@ func newLinkCommand() *cobra.Command {
 	flags.StringSliceVar(&options.layouts, "layout", []string{layoutSite}, "site: a router and two devices share the line; device: one device has the line to its router")
 	flags.StringSliceVar(&options.directions, "direction", []string{directionDown}, "down, up, or both for half of the streams each way")
 	flags.Float64SliceVar(&options.ratesMbit, "rate", []float64{20}, "Mbit/s in each direction")
-	flags.DurationSliceVar(&options.roundTrips, "round-trip", []time.Duration{20 * time.Millisecond}, "round trip of the idle line")
+	flags.DurationSliceVar(&options.roundTrips, "round-trip", []time.Duration{defaultRoundTrip}, "round trip of the idle line")
 	flags.Float64SliceVar(&options.lossPercentages, "loss", []float64{0}, "percentage of packets lost in each direction")
 	flags.IntSliceVar(&options.streamCounts, "streams", []int{64}, "bulk transfers")
-	flags.DurationVar(&options.queue, "queue", 50*time.Millisecond, "length of the line's drop-tail queue")
+	flags.DurationVar(&options.queue, "queue", defaultQueue, "length of the line's drop-tail queue")
 	flags.DurationVar(&options.warmup, "warmup", 4*time.Second, "time between the transfers' start and the measurement")
 	flags.StringVar(&options.congestionControl, "congestion-control", "", "TCP congestion control of both namespaces (default: the machine's)")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the packet loss")
