@@ -116,3 +116,149 @@ T1 to T4 are met in every new run. T5 is slower than in v0.2.0, and missed with 
 The warm p99 in `after_return` is worse than v0.2.0's with seeds 42 and 43.
 
 An undisturbed repeat of four overlay rows followed the last run. Its limit of 75 s ended it before it printed a figure, so T21 has no undisturbed run.
+
+## T17 with the event loop, at 1aa2354
+
+`holdfast-sim bench isolation --parallel 2`, three times in a row, alone on a 32-core AMD EPYC virtual machine. The runs took 115, 113 and 108 s,
+and the wait was 844, 463 and 179 s. A ratio is p99 during the flood over p99 before it. Figures are the median (worst).
+
+| Flood | Echo's ratio | Warm connect's ratio | Host's RSS, MiB | Runs with a miss |
+|---|---|---|---|---|
+| `open` | 2.7 (3.3) | 2.9 (3.2) | 314 (320) | 2, 3 |
+| `dial` | 2.9 (3.2) | 2.6 (2.8) | 98 (114) | 2, 3 |
+| `bind` | 2.4 (3.4) | 2.2 (3.0) | 52 (55) | 1, 3 |
+| `login` | 2.6 (3.5) | 2.4 (3.5) | 53 (54) | 1, 3 |
+| `lookup` | 1.5 (3.0) | 1.4 (2.2) | 52 (59) | 1 |
+| `send` | 2.0 (6.4) | 2.2 (6.0) | 81 (85) | 1, 2 |
+| `receive` | 5.4 (5.9) | 5.7 (5.9) | 148 (161) | 1, 3 |
+| `unread-upload` | 3.8 (6.1) | 4.7 (6.7) | 165 (166) | 1, 3 |
+| `unread-download` | 4.4 (5.0) | 5.0 (7.1) | 175 (191) | 1, 2, 3 |
+
+None of the others' 59,400 operations during a flood failed, and memory meets the target. **Latency misses it** in 18 of the 27 cases.
+The p99 of an echo before any flood ranged from 2.8 to 122 ms, so the wait moved the ratios in both directions. These runs cannot separate it from queueing in Holdfast.
+
+Every case follows. Latencies are p99 in ms, before > during the flood. No operation of a flood was refused.
+
+| Flood | Run | Started | MiB moved | Echo | Connect | Cold connect | Bind | Host's, router's, controller's MiB | p99 more than doubled |
+|---|---|---|---|---|---|---|---|---|---|
+| `open` | 1 | 13,397 | 0 | 2.82 > 4.87 | 5.38 > 7.14 | 11 > 16 | 9.39 > 11 | 314, 59, 57 | none |
+| `open` | 2 | 10,185 | 0 | 87 > 232 | 120 > 386 | 388 > 379 | 252 > 199 | 242, 54, 58 | echo, connects |
+| `open` | 3 | 13,397 | 0 | 3.66 > 12 | 6.17 > 18 | 13 > 29 | 9.83 > 19 | 320, 58, 60 | echo, connects, cold connects |
+| `dial` | 1 | 13,347 | 0 | 3.39 > 4.78 | 5.12 > 7.61 | 11 > 15 | 9.12 > 10 | 91, 60, 61 | none |
+| `dial` | 2 | 13,257 | 0 | 89 > 260 | 139 > 363 | 255 > 425 | 242 > 223 | 114, 59, 64 | echo, connects |
+| `dial` | 3 | 13,351 | 0 | 4.07 > 13 | 6.47 > 18 | 15 > 34 | 14 > 24 | 98, 59, 62 | echo, connects, cold connects |
+| `bind` | 1 | 8,256 | 0 | 42 > 100 | 66 > 142 | 87 > 151 | 57 > 149 | 55, 52, 92 | echo, connects, binds |
+| `bind` | 2 | 8,256 | 0 | 23 > 5.81 | 31 > 7.71 | 52 > 16 | 35 > 15 | 52, 54, 90 | none |
+| `bind` | 3 | 8,256 | 0 | 3.81 > 13 | 6.06 > 18 | 13 > 38 | 10 > 34 | 52, 53, 93 | echo, connects, cold connects, binds |
+| `login` | 1 | 45,740 | 0 | 23 > 60 | 37 > 90 | 57 > 147 | 46 > 90 | 54, 51, 56 | echo, connects, cold connects |
+| `login` | 2 | 46,789 | 0 | 20 > 5.40 | 28 > 8.13 | 39 > 13 | 31 > 11 | 53, 51, 56 | none |
+| `login` | 3 | 43,752 | 0 | 3.71 > 13 | 5.70 > 20 | 13 > 34 | 9.28 > 23 | 52, 51, 56 | echo, connects, cold connects, binds |
+| `lookup` | 1 | 12,665 | 0 | 67 > 198 | 97 > 218 | 141 > 325 | 127 > 195 | 59, 46, 55 | echo, connects, cold connects |
+| `lookup` | 2 | 24,595 | 0 | 3.54 > 5.36 | 6.06 > 8.54 | 13 > 18 | 9.99 > 13 | 52, 49, 57 | none |
+| `lookup` | 3 | 24,666 | 0 | 9.61 > 5.05 | 14 > 7.29 | 29 > 15 | 19 > 11 | 52, 49, 58 | none |
+| `send` | 1 | 256 | 115 | 75 > 482 | 111 > 663 | 120 > 539 | 147 > 240 | 81, 64, 48 | echo, connects, cold connects |
+| `send` | 2 | 256 | 993 | 3.54 > 6.92 | 5.49 > 12 | 11 > 20 | 9.03 > 13 | 65, 63, 48 | connects |
+| `send` | 3 | 256 | 1,053 | 11 > 6.29 | 16 > 11 | 33 > 17 | 23 > 14 | 85, 66, 48 | none |
+| `receive` | 1 | 256 | 119 | 111 > 658 | 195 > 1115 | 246 > 828 | 247 > 457 | 161, 56, 51 | echo, connects, cold connects |
+| `receive` | 2 | 256 | 992 | 23 > 13 | 35 > 22 | 66 > 38 | 43 > 20 | 135, 53, 47 | none |
+| `receive` | 3 | 256 | 912 | 4.84 > 26 | 8.19 > 48 | 16 > 56 | 11 > 39 | 148, 49, 50 | echo, connects, cold connects, binds |
+| `unread-upload` | 1 | 1,000 | 111 | 122 > 464 | 147 > 688 | 228 > 487 | 178 > 428 | 99, 59, 49 | echo, connects, cold connects, binds |
+| `unread-upload` | 2 | 1,000 | 737 | 40 > 14 | 65 > 27 | 71 > 35 | 47 > 24 | 165, 64, 48 | none |
+| `unread-upload` | 3 | 1,000 | 705 | 6.90 > 42 | 9.27 > 62 | 18 > 74 | 16 > 39 | 166, 69, 48 | echo, connects, cold connects, binds |
+| `unread-download` | 1 | 1,000 | 0 | 41 > 179 | 57 > 285 | 71 > 352 | 58 > 188 | 191, 50, 49 | echo, connects, cold connects, binds |
+| `unread-download` | 2 | 1,000 | 0 | 9.67 > 39 | 16 > 61 | 31 > 81 | 25 > 48 | 174, 49, 48 | echo, connects, cold connects |
+| `unread-download` | 3 | 1,000 | 0 | 13 > 65 | 19 > 135 | 35 > 92 | 32 > 49 | 175, 49, 48 | echo, connects, cold connects |
+
+## T9 to T14, at 74acc65
+
+Three rounds on a 32-core AMD EPYC virtual machine, with `--seed` 61, 62 and 63. Each command had 16 cores, 8 of them for the server.
+Logins, circuits and lookups ran in turn on cores 16 to 31 while T14 was setting up on cores 0 to 15. Then etcd's lookups ran beside the two write benchmarks.
+
+```sh
+holdfast-sim bench dial --scale 10 --survivors 2 --rate 75000 --duration 120s --roofline=false
+holdfast-sim bench login --duration 4s --overload --roofline=false
+holdfast-sim bench dial --duration 5s --overload --roofline=false
+holdfast-sim bench lookup --duration 3s --roofline=false
+peers etcd-lookup --duration 3s
+holdfast-sim bench write --rate 1000 --duration 1s
+peers etcd-write --duration 2s
+```
+
+| | Seed 61 | Seed 62 | Seed 63 |
+|---|---|---|---|
+| Length and wait, s | 298, 3.1 | 291, 2.5 | 280, 1.4 |
+| T9, circuits/s | 336,052 | 496,301 | 463,603 |
+| p99 of all, and of misses, ms | 44.7, 41.4 | 40.4, 38.4 | 34.7, 33.9 |
+| µs each; peak GiB | 19.4; 1.59 | 14.9; 1.98 | 15.5; 1.93 |
+| T10, logins/s | 47,198 | 47,942 | 54,733 |
+| p99, ms; failed; µs each | 21.1; 0; 147 | 10.7; 0; 140 | 35.2; 409; 130 |
+| T11, lookups/s (p99, ms) | 235,259 (36.1) | 227,538 (24.5) | 223,855 (25.7) |
+| etcd's lookups/s (p99, ms) | 72,112 (16.4) | 81,321 (10.4) | 83,515 (47.6) |
+| Ratio | 3.3 | 2.8 | 2.7 |
+| T12, bulk objects/s | 86,423 | 84,027 | 91,729 |
+| etcd's writes/s (p99, ms) | 23,015 (36.9) | 21,310 (32.0) | 22,504 (34.2) |
+| Ratio | 3.8 | 3.9 | 4.1 |
+| T13, circuits: goodput, answered | 113%, 121% | 68%, 79% | 88%, 104% |
+| Recovery of everything, and of dials, s | 6.8, 1.2 | 9.1, 2.1 | 7.7, 1.3 |
+| T13, logins: goodput, answered | 103%, 102% | 122%, 120% | 99%, 97% |
+| Recovery, s | 0 | 0 | 0.1 |
+| T14, circuits/s | 74,978 | 75,022 | 74,988 |
+| p99 of all, and of misses, ms | 45.5, 44.3 | 85.9, 79.0 | 30.1, 31.6 |
+| Slow seconds | 4, 5, 16, 17, 62, 63, 106, 119 | 9, 21, 22, 56, 119 | 1, 2, 119 |
+| Generator's lag, p99 ms | 2.2 | 2.2 | 1.6 |
+| µs each; peak GiB | 74.3; 6.57 | 74.7; 6.66 | 74.3; 6.66 |
+
+- T9 to T12, and T13 for logins, are met in every round. Outside the overloads, only those 409 logins failed.
+- **T13 is missed for circuits:** recovery in every round, and goodput with seed 62. [The backlog of reports](controller-floors.md) must drain first.
+- **T14 is missed with seed 62,** and met by the median. The generator collected garbage once in each round, so it may have caused some slow seconds.
+
+## T16: shaped lines, at 4354351
+
+Three runs in a row on a 32-core AMD EPYC virtual machine, with BBR. The second command had `--seed` 61, 62 and 63.
+
+```sh
+holdfast-sim bench link --layout site,device --direction down,up --rate 3,17,83 --streams 1,37,900 --duration 6s --warmup 4s --parallel 9
+holdfast-sim bench link --direction down,up --rate 100 --round-trip 70ms --loss 1 --streams 1 --parallel 2
+```
+
+Runs 1 and 2 took 160 and 161 s, with a wait of 39 and 7 s. **Run 3 has no figures:** a limit of 200 s ended it before it printed any, with a wait of 1.8 s.
+Each row is the range over both layouts and both directions. "Or more" means that half of the echoes failed in some case.
+
+| Mbit/s | Streams | Run | Goodput, of direct TCP's | Median echo | Direct TCP's echo | Direct TCP's failed connects, of 96 |
+|---|---|---|---|---|---|---|
+| 3 | 1 | 1 | 92.9 to 94.2% | 39 to 41 ms | 53 to 63 ms | 0 |
+| 3 | 1 | 2 | 91.2 to 94.4% | 37 to 42 ms | 60 to 64 ms | 0 |
+| 3 | 37 | 1 | 90.3 to 95.1% | 38 to 41 ms | 656 ms or more | 0 |
+| 3 | 37 | 2 | 90.6 to 95.6% | 41 to 42 ms | 539 to 3,951 ms | 0 |
+| 3 | 900 | 1 | 93.8 to 99.1% | 38 to 90 ms | 5,746 ms or more | 14 |
+| 3 | 900 | 2 | 92.2 to 101.6% | 38 to 89 ms | 1,538 ms or more | 18 |
+| 17 | 1 | 1 | 91.5 to 94.7% | 34 to 37 ms | 44 to 46 ms | 0 |
+| 17 | 1 | 2 | 94.4 to 95.6% | 35 to 37 ms | 45 to 48 ms | 0 |
+| 17 | 37 | 1 | 90.7 to 96.8% | 34 to 36 ms | 89 to 140 ms | 0 |
+| 17 | 37 | 2 | 93.0 to 97.4% | 35 to 36 ms | 90 to 190 ms | 0 |
+| 17 | 900 | 1 | 92.2 to 95.2% | 35 ms | 191 to 965 ms | 3 |
+| 17 | 900 | 2 | 92.3 to 94.7% | 34 to 101 ms | 333 ms or more | 5 |
+| 83 | 1 | 1 | 95.5 to 99.0% | 34 to 35 ms | 41 to 42 ms | 0 |
+| 83 | 1 | 2 | 94.7 to 98.8% | 35 to 36 ms | 43 to 47 ms | 0 |
+| 83 | 37 | 1 | 94.6 to 98.5% | 35 ms | 70 to 71 ms | 0 |
+| 83 | 37 | 2 | 95.0 to 98.3% | 34 to 36 ms | 71 to 95 ms | 0 |
+| 83 | 900 | 1 | 94.1 to 98.2% | 34 to 39 ms | 191 to 1,920 ms | 2 |
+| 83 | 900 | 2 | 93.8 to 98.6% | 34 to 36 ms | 242 to 6,434 ms | 1 |
+
+All 72 cases meet the target. None of Holdfast's 1,728 connects failed, and no stream failed.
+
+| With 1% loss | Down, seed 61 | Up, seed 61 | Down, seed 62 | Up, seed 62 |
+|---|---|---|---|---|
+| Goodput, of direct TCP's 92 Mbit/s | 99.8% | 95.8% | 97.9% | 99.1% |
+| Median echo, ms (direct TCP: 72) | 253 | 263 | 321 | 297 |
+
+Goodput meets the target, and none of 160 connects failed. The benchmark flags the echo in all four cases: a lost packet delays every frame of a hop.
+
+### Why run 3 exceeded its limit
+
+These runs were for diagnosis, and do not replace run 3.
+
+- Both commands ran at once, three times, with seed 63 and a wait of 47, 26 and 3 s. The first command finished in 132, 130 and 125 s with no miss in its 108 cases.
+- The second succeeded once, with a goodput of 97.8 and 96.0% and an echo of 308 and 291 ms. **Twice it failed after 78 s, because `holdfast proxy` was not listening 60 s after its start,**
+  once in each direction's case. The same failure would take run 3 past 200 s. The proxy's log was not kept.
+- Six simultaneous copies of the second command, started to get that log, did not repeat the failure.
