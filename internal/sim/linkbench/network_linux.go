@@ -1,6 +1,7 @@
 package linkbench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,17 @@ func startNetwork(ctx context.Context, bed *testbed.Testbed, executable string, 
 	}
 	_, transitErr := cluster.StartRouter(ctx, core, transitRouter, coreIP+":7444", true)
 	_, hostingErr := cluster.StartRouter(ctx, core, hostingRouter, coreIP+":7445", false)
-	_, accessErr := cluster.StartRouter(ctx, accessNamespace, accessRouter, accessIP+":7446", false)
+	access, accessErr := cluster.StartRouter(ctx, accessNamespace, accessRouter, accessIP+":7446", false)
+	if accessErr == nil {
+		// A new device that names a router which has never been online exits with an error.
+		accessErr = bed.WaitUntilReady(ctx, func() error {
+			log, err := access.ReadLog()
+			if err == nil && !bytes.Contains(log, []byte("connected to controller")) {
+				err = errors.New("the access router has not reached the controller")
+			}
+			return err
+		})
+	}
 	serviceErr := cluster.Apply(ctx, "- {kind: Service, name: "+serviceName+"}")
 	_, hostErr := cluster.StartDevice(ctx, core, "host",
 		fmt.Sprintf("host --service %s --target %s --router %s --health-interval 0", serviceName, targetAddress, hostingRouter))
