@@ -56,3 +56,5 @@ The price of the exception: a neighbor that has been silent for over a minute fi
 On shared cores the `send` flood still keeps 4.4 of 6 busy, and each of the echo's twelve wake-ups may wait for one. The slowest samples of the download floods fall in their first half second,
 when the server fills hundreds of socket buffers and the host's heap grows from 10 to 100 MB through five collections.
 In the `bind` flood a third of all CPU was the flooding client's own, which looked at all its listeners after each event. 2459ef8 fixed that.
+
+[The final runs](v0.3-measurements.md#t17-on-an-idle-machine-at-4354351) come close to the target on loopback, and miss it clearly behind a site's line, which I measured too late to work on.

@@ -262,3 +262,62 @@ These runs were for diagnosis, and do not replace run 3.
 - The second succeeded once, with a goodput of 97.8 and 96.0% and an echo of 308 and 291 ms. **Twice it failed after 78 s, because `holdfast proxy` was not listening 60 s after its start,**
   once in each direction's case. The same failure would take run 3 past 200 s. The proxy's log was not kept.
 - Six simultaneous copies of the second command, started to get that log, did not repeat the failure.
+- The probable cause is the benchmark's: it started a new device that names its router before that router had ever been online, which `proxy` reports as an error, as it does a misspelled name.
+  The benchmark now waits for the router. With no log, that is not confirmed.
+
+## T17 on an idle machine, at 4354351
+
+`holdfast-sim bench isolation --parallel 2`, three times, on a 32-core AMD EPYC virtual machine that ran nothing else. I ran it because the host had withheld processors in the runs at 1aa2354.
+None of 59,400 operations failed. The ratios are of p99 during the flood to before it, as median (worst). Before a flood the echo's p99 was 3 to 4 ms, and the connect's 4 to 7.
+
+| Flood | Echo | Connect | Cold connect | Bind | Host's MiB | Runs with a ratio over 2 |
+|---|---|---|---|---|---|---|
+| `open` | 1.5 (2.0) | 1.8 (2.5) | 1.5 (1.8) | 1.2 (1.3) | 315 | 1 |
+| `dial` | 1.3 (1.8) | 1.9 (2.7) | 1.2 (1.4) | 1.5 (1.8) | 100 | 1 |
+| `bind` | 1.1 (1.3) | 1.0 (1.4) | 1.1 (1.3) | 1.5 (1.6) | 52 | 0 |
+| `login` | 1.2 (1.3) | 1.2 (1.4) | 1.1 (1.2) | 1.0 (1.1) | 52 | 0 |
+| `lookup` | 1.2 (1.3) | 1.2 (1.3) | 1.1 (1.3) | 1.1 (1.5) | 52 | 0 |
+| `send` | 1.5 (1.7) | 1.5 (1.8) | 1.4 (1.6) | 1.2 (1.4) | 85 | 0 |
+| `receive` | 1.8 (2.1) | 2.1 (2.2) | 1.5 (1.6) | 1.4 (1.7) | 136 | 2 |
+| `unread-upload` | 1.9 (2.0) | 2.0 (2.1) | 1.6 (1.8) | 1.4 (1.6) | 238 | 2 |
+| `unread-download` | 1.4 (1.4) | 1.4 (1.5) | 1.2 (1.2) | 1.2 (1.2) | 143 | 0 |
+
+These are the floods on which [the changes](isolation.md) were tuned.
+
+## T17 behind a site's line, at 3e17d8b
+
+I expected a line to make the target easy, because the idle round trip is then 24 ms. It does not. `holdfast-sim bench isolation --rate R --parallel 9`, three times for each rate,
+on a machine of the same kind. No operation of 118,800 failed, and the host had at most 293 MiB. The table gives the echo's p99 in ms during the flood.
+
+| Flood | 13 Mbit/s | 61 Mbit/s |
+|---|---|---|
+| `open` | 61, 54, 53 | 33, 40, 41 |
+| `dial` | 130, 71, 68 | 30, 73, 171 |
+| `bind`, `login`, `lookup` | 29 to 37 | 29 to 34 |
+| `send` | 139, 140, 152 | 198, 187, 193 |
+| `receive` | 141, 175, 147 | 180, 175, 182 |
+| `unread-upload` | 151, 150, 147 | 183, 183, 180 |
+| `unread-download` | 148, 215, 417 | 174, 181, 240 |
+
+The p99 more than doubled in 32 of 54 cases. `bench link`, which leaves out the first seconds, has an echo p99 of 37 ms beside 700 streams at 90 Mbit/s. So the cause is probably the start:
+a hop's limit doubles past the line's rate, overflows its queue, and falls only once that queue has stood for 250 ms. I have not traced it or tried a change.
+
+## The region fire at scale 0.1, at 4354351
+
+`holdfast-sim run scenarios/region-fire.yaml --scale 0.1 --seed N`. Each version ran its own simulator at the same time, on half of 32 cores, and they changed halves for each seed.
+The new one had `--leak-timeout 0`. All six runs passed, and no connect failed. Times are in ms, and the windows give p99.9, warm / cold.
+
+| | v0.2.0, 96 | 97 | 98 | New, 96 | 97 | 98 |
+|---|---|---|---|---|---|---|
+| Before the fire | 104 / 136 | 107 / 121 | 164 / 272 | 97 / 130 | 96 / 118 | 104 / 124 |
+| After the fire | 298 / 348 | 293 / 344 | 318 / 398 | 117 / 162 | 108 / 151 | 112 / 168 |
+| One survivor | 199 / 276 | 267 / 372 | 204 / 281 | 128 / 233 | 133 / 224 | 125 / 234 |
+| After the return | 275 / 422 | 287 / 471 | 196 / 260 | 133 / 214 | 158 / 269 | 184 / 369 |
+| T3, the slower takeover | 2,639 | 2,785 | 2,612 | 1,579 | 1,587 | 1,560 |
+| T4, a silent transit router | 903 | 822 | 851 | 224 | 218 | 233 |
+| T4, a reset egress | | | | 249 | 214 | 214 |
+| T5 | 192 | 191 | 190 | 171 | 164 | 513 |
+| T6 | 511 | 511 | 483 | 441 | 271 | 375 |
+| T7, MiB | 149 | 149 | 150 | 217 | 214 | 231 |
+
+`region-fire-recover.yaml --scale 0.1 --seed 95` passed: the first write came after 1,093 ms and the first login after 112, and the warm p99.9 after the recovery was 103 ms.
