@@ -19,9 +19,9 @@ func (c *cluster) drainRouter(name string) {
 }
 
 // TestStreamsSurviveFaults injects one fault while data flows in both directions
-// of one stream and another stream is idle.
+// of one stream and another stream is idle. Its cases run alone: under the race detector, bulk transfers
+// in one process spend most of their time in page faults of the detector's memory, which stop every processor.
 func TestStreamsSurviveFaults(t *testing.T) {
-	t.Parallel()
 	for name, inject := range map[string]func(*cluster, *sdk.Client, *sdk.Conn){
 		"ingress killed": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.killNode("edge-1") },
 		"ingress silent": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.addFault(faultnet.Cut, "edge-1", 0) },
@@ -54,7 +54,6 @@ func TestStreamsSurviveFaults(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			c := startCluster(t, clusterOptions{roundTrip: 2 * time.Millisecond})
 			server := c.startEchoServer("host", "edge-3", "edge-4")
 			device := c.newClient("device", sdk.WithRouters("edge-1", "edge-2"))
