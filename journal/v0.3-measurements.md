@@ -321,3 +321,16 @@ The new one had `--leak-timeout 0`. All six runs passed, and no connect failed. 
 | T7, MiB | 149 | 149 | 150 | 217 | 214 | 231 |
 
 `region-fire-recover.yaml --scale 0.1 --seed 95` passed: the first write came after 1,093 ms and the first login after 112, and the warm p99.9 after the recovery was 103 ms.
+
+## Other scenarios, at 4354351
+
+Each ran alone on all 32 cores, with `--leak-timeout 0`.
+
+| Run | Result |
+|---|---|
+| `region-loss.yaml --scale 5`, seeds 101 to 103 | All pass, and no connect failed. Warm p99.9 after the fire: 314, 313 and 313 ms; after the return: 237, 102 and 178 ms. The simulator repeated 12, 10 and 14 connects, which began before the loss. |
+| [The full-scale loss of the east](full-scale.md#the-easts-routers-and-hosts-too-seed-93-once) at scale 0.1, seed 104 | Passes. No connect failed, and the warm p99.9 after the fire was 356 ms. |
+| `region-fire.yaml --scale 0.3`, seed 99 | **P5 fails.** No connect failed, but 1,504 streams waited over 1 s at about 162 s, when everything returns, and the slowest connect took 2.2 s. The run needs 20.5 cores before the fire. I did not trace whether the machine was saturated then. |
+
+At cb4e785, with seed 94, 19 other scenarios ran once each on 2 to 5 cores beside each other. Thirteen passed. Six were void, because the generator lagged on so few cores:
+`disk-faults.yaml`, which also failed P3 and P5 on its 2 cores, and `random-faults.yaml` then passed on 8. `partitions.yaml`, `old-disk.yaml`, `site-outages.yaml` and `edge-faults.yaml` failed no check, and were not run again.
