@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -18,9 +19,14 @@ func (c *cluster) drainRouter(name string) {
 	c.ApplyTransaction(store.Put(&apiv1.Router{Name: name, Region: "east", Uplinks: transitNames, Draining: new(true)}))
 }
 
+func hasRaceDetector() bool {
+	info, isKnown := debug.ReadBuildInfo()
+	return isKnown && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // TestStreamsSurviveFaults injects one fault while data flows in both directions
-// of one stream and another stream is idle. Its cases run alone: under the race detector, bulk transfers
-// in one process spend most of their time in page faults of the detector's memory, which stop every processor.
+// of one stream and another stream is idle. Its cases share one event loop, except under the race detector:
+// there, simultaneous bulk transfers spend most of their time in page faults of the detector's memory.
 func TestStreamsSurviveFaults(t *testing.T) {
 	for name, inject := range map[string]func(*cluster, *sdk.Client, *sdk.Conn){
 		"ingress killed": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.killNode("edge-1") },
@@ -54,6 +60,9 @@ func TestStreamsSurviveFaults(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if !hasRaceDetector() {
+				t.Parallel()
+			}
 			c := startCluster(t, clusterOptions{roundTrip: 2 * time.Millisecond})
 			server := c.startEchoServer("host", "edge-3", "edge-4")
 			device := c.newClient("device", sdk.WithRouters("edge-1", "edge-2"))
