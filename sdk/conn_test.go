@@ -49,8 +49,11 @@ func TestConnEndings(t *testing.T) {
 	listener, device := c.listen("host", "edge-3"), c.newClient("device", sdk.WithRouters("edge-1"))
 
 	dialed, accepted := c.connectPair(device, listener)
-	if route := dialed.Route(); accepted.PeerName() != "device" || route.Ingress != "edge-1" || len(route.Path) != 3 {
-		t.Errorf("peer=%q route=%+v, expected device and three routers from edge-1", accepted.PeerName(), route)
+	// Routes follow measured round trips, so in a busy process one may cross both transit routers.
+	route := dialed.Route()
+	hasExpectedEnds := route.Ingress == "edge-1" && c.findRouterName(dialed, 0) == "edge-1" && c.findRouterName(dialed, -1) == "edge-3"
+	if accepted.PeerName() != "device" || !hasExpectedEnds || len(route.Path) < 3 || len(route.Path) > 2+len(transitNames) {
+		t.Errorf("peer=%q route=%+v, expected device and a path from edge-1 through transit routers to edge-3", accepted.PeerName(), route)
 	}
 	_, _ = dialed.Write([]byte("request"))
 	requireNoError(t, dialed.CloseWrite())
