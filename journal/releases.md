@@ -4,7 +4,7 @@
 |---|---|---|
 | v0.1.0 | dca548b0044d30da00059a5143874fc970e4d3fd | The baseline for later measurements. |
 | v0.2.0 | b580d8f08ffbbb16bf528af490229ad44fb2b598 | |
-| v0.3.0 | f406a936ee4d0474ede0633868a370362d222f2e | The version is in `internal/version`, so a plain clone reports it. |
+| v0.3.0 | c26e195d42a503fc8e9dd830bf226d7a8d37e423 | The version is in `internal/version`, so a plain clone reports it. |
 
 ## fb1ca4a against v0.1.0
 
