@@ -28,9 +28,9 @@ demo: build
 # The data plane's simulation has one goroutine, and runs ten times as many seeds without the race detector.
 test:
 	go list -race -test -export ./... > /dev/null
-	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /dataplane/simulation)
+	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /sim/dataplane)
 	go test -count 1 -run '^TestStreamsSurviveFaults$$' ./sdk
-	go test -count 1 ./internal/dataplane/simulation
+	go test -count 1 ./internal/sim/dataplane
 	go test -race -count 1 -timeout 30m -skip '^TestPromises$$' ./test/promises
 	go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
 

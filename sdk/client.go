@@ -13,10 +13,10 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/device"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // Client is one identity's attachment to the network. It is safe for

@@ -11,13 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/device"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
 // Conn is a reliable byte stream, or a flow of datagrams, to a service or from a

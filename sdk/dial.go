@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/device"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
 // MaxEarlyDataSize bounds the earlyData of DialEarly.

@@ -1,9 +1,9 @@
 package sdk
 
 import (
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/device"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
 // Match these errors with errors.Is. They end a call at once.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/device"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // Option configures a Client.

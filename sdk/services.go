@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/device"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
 // Service is a service that the identity may dial.

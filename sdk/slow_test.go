@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 

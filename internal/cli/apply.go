@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
-	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
-	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
 )
 
 func (a *application) newBackupCommand() *cobra.Command {

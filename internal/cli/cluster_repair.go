@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 )
 

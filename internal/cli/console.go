@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console/proxy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
-	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
 
 func (a *application) newControllerCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/cli/dev"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
-	"github.com/wirrin-logistics/holdfast/internal/dev"
 )
 
 func (a *application) newDevCommand() *cobra.Command {

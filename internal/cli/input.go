@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/wirrin-logistics/holdfast/internal/config/manifest"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/manifest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

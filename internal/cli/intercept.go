@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/intercept"
-	"github.com/wirrin-logistics/holdfast/internal/netdial"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )

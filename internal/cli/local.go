@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 )
 
 // addLocalSocketFlag lets a command that only reads use a controller's local socket, and returns command.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
-	"github.com/wirrin-logistics/holdfast/internal/oidc/login"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wirrin-logistics/holdfast/internal/address"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/processors"
-	"github.com/wirrin-logistics/holdfast/internal/relay"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 

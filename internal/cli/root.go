@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 )
 

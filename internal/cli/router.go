@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/processors"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

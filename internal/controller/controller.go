@@ -17,7 +17,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
@@ -27,9 +29,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/metrics"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/nodeconfig"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

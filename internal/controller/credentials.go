@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
 
 // refreshCredentials makes the credentials follow committed state: the trusted

@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
-	"github.com/wirrin-logistics/holdfast/internal/oidc"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 )
 

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"

@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"

@@ -16,12 +16,12 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/oidc/login"
-	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )

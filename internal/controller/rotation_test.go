@@ -13,10 +13,10 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"

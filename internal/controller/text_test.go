@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ids"

@@ -7,9 +7,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

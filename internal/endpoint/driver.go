@@ -8,7 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // maxTimerHold is the time after which due timers leave the lock to others, for as long again.

@@ -12,13 +12,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 )
 
 const (

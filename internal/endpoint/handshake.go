@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
-	"github.com/wirrin-logistics/holdfast/internal/token"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 const (

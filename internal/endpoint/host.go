@@ -5,11 +5,11 @@ import (
 	"net"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // slowClientLimit is how long a client whose circuit still exists may leave probes unanswered.

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

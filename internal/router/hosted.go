@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/hosting"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

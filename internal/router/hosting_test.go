@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"

@@ -11,14 +11,14 @@ import (
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/admission"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 const (

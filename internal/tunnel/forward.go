@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/address"
-	"github.com/wirrin-logistics/holdfast/internal/relay"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 // rebindInterval separates the attempts to bind a service that was refused.

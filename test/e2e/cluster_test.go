@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/dev"
+	"github.com/wirrin-logistics/holdfast/internal/cli/dev"
 )
 
 // baseManifest lets scanner dial wms and server bind it. visitor may do neither.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 )
 
 func TestLocalFileFaults(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
 )
 
 func TestStaffLoginRefreshesItself(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/oidc/oidctest"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )

@@ -8,12 +8,12 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 )
 
 type health struct {

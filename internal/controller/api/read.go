@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )

@@ -13,8 +13,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 )
 
 // Connect answers a request that it cannot read before any interceptor runs, and

@@ -8,8 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/block"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
@@ -17,7 +18,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/proto/holdfast/v1/apiv1connect"
 )
 

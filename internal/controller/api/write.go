@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apicodec"
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"

@@ -3,7 +3,7 @@ package block
 import (
 	"errors"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"

@@ -9,13 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

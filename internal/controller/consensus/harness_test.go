@@ -17,12 +17,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -6,13 +6,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
-	nodetransport "github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	nodetransport "github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
@@ -26,8 +27,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/transport"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	nodetransport "github.com/wirrin-logistics/holdfast/internal/transport"
+	nodetransport "github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/storage"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"

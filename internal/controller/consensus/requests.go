@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

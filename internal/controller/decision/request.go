@@ -1,7 +1,7 @@
 package decision
 
 import (
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )

@@ -6,10 +6,10 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
-	"github.com/wirrin-logistics/holdfast/internal/token"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // clockSkewAllowance is how far an issuer's cluster time may be ahead of this controller's.

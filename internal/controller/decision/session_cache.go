@@ -4,8 +4,8 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 )
 
 const sessionShardCount = 256

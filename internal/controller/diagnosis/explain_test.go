@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/presence"

@@ -3,7 +3,7 @@ package gateway
 import (
 	"strings"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"

@@ -13,7 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

@@ -16,13 +16,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/circuit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"

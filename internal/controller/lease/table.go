@@ -6,7 +6,7 @@ package lease
 import (
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 )
 
 // Operation is a class of requests with one rule for degraded mode.

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"

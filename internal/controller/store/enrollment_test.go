@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -7,10 +7,10 @@ import (
 	"iter"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

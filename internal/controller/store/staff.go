@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
-	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
-	"github.com/wirrin-logistics/holdfast/internal/oidc"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 )
 
 // Caller is a device whose token and key a listener has verified. It is immutable.

@@ -2,7 +2,7 @@ package stream
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // Preload queues early data, whatever the limits are.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/liveness"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // maxOpenDataSize bounds the data of a first open.

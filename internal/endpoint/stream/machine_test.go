@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 func TestQueueMatchesSlice(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 const (

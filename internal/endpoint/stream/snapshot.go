@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 )
 
 // Status holds the queries that a Snapshot answers as its Machine would.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

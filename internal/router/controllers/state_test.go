@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

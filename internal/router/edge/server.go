@@ -10,16 +10,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
-	"github.com/wirrin-logistics/holdfast/internal/token"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

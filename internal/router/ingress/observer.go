@@ -2,7 +2,7 @@ package ingress
 
 import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // EventKind says what happened to a circuit at its ingress.

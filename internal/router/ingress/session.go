@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

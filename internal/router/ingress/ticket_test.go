@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

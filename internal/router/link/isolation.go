@@ -6,7 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // IsNeighbor reports whether the configuration lists peer. A link to any other router is a direct link.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/dev"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/cli/dev"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/provision"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/scenarios"
 )

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/dev"
+	"github.com/wirrin-logistics/holdfast/internal/cli/dev"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 )
 

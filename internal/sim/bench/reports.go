@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	"github.com/wirrin-logistics/holdfast/internal/version"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/token"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
-	"github.com/wirrin-logistics/holdfast/internal/token"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 

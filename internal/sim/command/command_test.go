@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/sim/check"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/report"

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // Network is the transport.Network of one start of one node.

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/sim/check"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"

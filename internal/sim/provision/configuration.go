@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wirrin-logistics/holdfast/internal/bootstrap"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"

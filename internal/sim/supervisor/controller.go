@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	machine "github.com/wirrin-logistics/holdfast/internal/device"
+	machine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // canaryPeriod is the resolution of the time from a router's start to its first reply.

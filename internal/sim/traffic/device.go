@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/sim/faultnet"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
-	"github.com/wirrin-logistics/holdfast/internal/token"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/sdk"

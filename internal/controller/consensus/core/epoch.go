@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 

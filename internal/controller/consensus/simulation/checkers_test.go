@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/core"
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus/replica"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"

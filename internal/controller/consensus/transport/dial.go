@@ -7,10 +7,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/netdial"
-	"github.com/wirrin-logistics/holdfast/internal/pki"
-	"github.com/wirrin-logistics/holdfast/internal/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	peerv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/peer/v1"
 )
 

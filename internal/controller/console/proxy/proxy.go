@@ -14,7 +14,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/console"
 )
 

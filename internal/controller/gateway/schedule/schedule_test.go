@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/transport"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 type testTask struct {

@@ -1,0 +1,135 @@
+// Package apiclient calls the controllers' HTTPS API.
+//
+// A Client probes all controllers in parallel and sends a request to one that
+// has just answered, so a silent controller costs nothing. It sends the highest
+// index that it has seen with every read. Every error is an *apierror.Error,
+// except for those of local files.
+package apiclient
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+)
+
+// Options may be zero.
+type Options struct {
+	// Controller is the only HOST:PORT to use, if set.
+	Controller string
+	Network    transport.Network
+	// ReadIDToken returns the ID token that a staff identity sends with each request, or "".
+	ReadIDToken func() string
+}
+
+// Client is safe for concurrent use. Its methods do not modify their requests.
+type Client struct {
+	credentials  *pki.Credentials
+	identityFile string
+	state        *state
+	pool         *pool
+	// isPinned means that Options.Controller is set, so pool never changes.
+	isPinned bool
+	// addEndpoint connects to a controller that may be outside pool.
+	addEndpoint func(address string) *endpoint
+	disconnect  context.CancelFunc
+}
+
+// Open returns a client for an identity file. It keeps the highest index and
+// the requests with unknown outcome in identityFile + ".state".
+func Open(identityFile string, options Options) (*Client, error) {
+	credentials, err := pki.LoadCredentials(identityFile)
+	if err != nil {
+		return nil, err
+	}
+	return newAuthenticatedClient(credentials, identityFile, options)
+}
+
+// New returns a client that uses no file. It connects on first use.
+func New(credentials *pki.Credentials, options Options) (*Client, error) {
+	return newAuthenticatedClient(credentials, "", options)
+}
+
+func newAuthenticatedClient(credentials *pki.Credentials, identityFile string, options Options) (*Client, error) {
+	c, err := newClient(credentials.Controllers, credentials.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), options)
+	if err != nil {
+		return nil, err
+	}
+	c.credentials, c.identityFile, c.state = credentials, identityFile, loadState(identityFile, credentials.ClusterID)
+	return c, nil
+}
+
+func newClient(addresses []string, config *tls.Config, options Options) (*Client, error) {
+	if options.Controller != "" {
+		addresses = []string{options.Controller}
+	}
+	if len(addresses) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "no controller address is known")
+	}
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, apierror.New(apierror.InvalidArgument, "controller address %q is not HOST:PORT", address)
+		}
+	}
+	if options.Network == nil {
+		options.Network = transport.TCP{}
+	}
+	lifetime, disconnect := context.WithCancel(context.Background())
+	c := &Client{state: &state{}, pool: &pool{}, isPinned: options.Controller != "", disconnect: disconnect}
+	c.addEndpoint = func(address string) *endpoint { return newEndpoint(lifetime, options, address, config) }
+	var endpoints []*endpoint
+	for _, address := range addresses {
+		endpoints = append(endpoints, c.addEndpoint(address))
+	}
+	c.pool.endpoints.Store(&endpoints)
+	return c, nil
+}
+
+// Close drops all connections. It returns an error if the state file is out of date.
+func (c *Client) Close() error {
+	c.disconnect()
+	c.state.mutex.Lock()
+	defer c.state.mutex.Unlock()
+	return cmp.Or(c.state.loadError, c.state.saveError)
+}
+
+// Credentials returns the credentials that the client was created with.
+func (c *Client) Credentials() *pki.Credentials { return c.credentials }
+
+// ScaleTimeout returns timeout plus the round trips that one request may need on the slowest measured path.
+func (c *Client) ScaleTimeout(timeout time.Duration) time.Duration {
+	var roundTrip time.Duration
+	for _, e := range c.pool.listEndpoints() {
+		roundTrip = max(roundTrip, e.getRoundTrip())
+	}
+	return timeout + silenceRoundTrips*roundTrip
+}
+
+// Index returns the highest index seen.
+func (c *Client) Index() uint64 { return c.state.readIndex() }
+
+// ObserveIndex records an index that the caller learned elsewhere.
+func (c *Client) ObserveIndex(index uint64) { c.state.raiseIndex(index) }
+
+// indexed is a response that reports a log index.
+type indexed[Response any] interface {
+	*Response
+	GetIndex() uint64
+}
+
+// callIndexed is callWithFailover, and raises the client's index to that of the answer.
+func callIndexed[Response any, Pointer indexed[Response]](ctx context.Context, c *Client, policy retryPolicy, attempt attemptFunc[Response]) (*Response, error) {
+	response, err := callWithFailover(ctx, c.pool, policy, attempt)
+	if err == nil {
+		c.ObserveIndex(Pointer(response).GetIndex())
+	} else if apicodec.IsCommittedOutcome(err) {
+		c.ObserveIndex(decodeAnswer(err).Index)
+	}
+	return response, err
+}

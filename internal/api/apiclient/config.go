@@ -1,0 +1,125 @@
+package apiclient
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// NewRequestID returns a random request ID.
+func NewRequestID() string { return rand.Text() }
+
+// Apply commits one transaction. NO_QUORUM proves that no call of this client
+// with the same request ID will ever apply. After OUTCOME_UNKNOWN, repeat the
+// call with the same request ID, or call ResolveRequest.
+func (c *Client) Apply(ctx context.Context, request *apiv1.ApplyRequest) (*apiv1.ApplyResponse, error) {
+	request = &apiv1.ApplyRequest{
+		RequestId: request.RequestId, Transaction: request.Transaction, DryRun: request.DryRun,
+		MinIndex: max(request.MinIndex, c.Index()),
+	}
+	// A request that is never sent has a known outcome, whatever the network does.
+	if err := apicodec.CheckRequestSize(int64(request.SizeVT()), apicodec.MaxApplyRequestSize); err != nil {
+		return nil, c.reportUnsettled(request.RequestId, time.Time{}, err)
+	}
+	attempt := func(ctx context.Context, e *endpoint) (*apiv1.ApplyResponse, error) {
+		return e.config.Apply(ctx, request)
+	}
+	if request.DryRun {
+		return callIndexed(ctx, c, readPolicy, attempt)
+	}
+	if request.RequestId == "" {
+		request.RequestId = NewRequestID()
+	}
+	sentAt := time.Now()
+	response, err := callIndexed(ctx, c, writePolicy, attempt)
+	if err == nil || apicodec.IsCommittedOutcome(err) {
+		c.state.removeUnknown(request.RequestId)
+		return response, err
+	}
+	return nil, c.reportUnsettled(request.RequestId, sentAt, err)
+}
+
+// reportUnsettled returns the error for an attempt that did not learn the outcome of requestID.
+func (c *Client) reportUnsettled(requestID string, sentAt time.Time, err error) error {
+	if apierror.CodeOf(err) == apierror.OutcomeUnknown {
+		c.state.addUnknown(requestID, sentAt)
+		return apierror.New(apierror.OutcomeUnknown, "request_id=%s: %s", requestID, decodeAnswer(err).Message)
+	}
+	if c.state.isUnknown(requestID) {
+		return apierror.New(apierror.OutcomeUnknown, "request_id=%s: an earlier attempt may still apply, and this one failed: %v", requestID, err)
+	}
+	return err
+}
+
+// ResolveRequest settles an OUTCOME_UNKNOWN. It needs quorum.
+func (c *Client) ResolveRequest(ctx context.Context, requestID string) (*apiv1.ResolveRequestResponse, error) {
+	response, err := callIndexed(ctx, c, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.ResolveRequestResponse, error) {
+		return e.config.ResolveRequest(ctx, &apiv1.ResolveRequestRequest{RequestId: requestID, AgeMs: c.state.measureUnknownAge(requestID)})
+	})
+	if err != nil {
+		return nil, c.reportUnsettled(requestID, time.Time{}, err)
+	}
+	c.state.removeUnknown(requestID)
+	return response, nil
+}
+
+// List reads configuration objects from one snapshot.
+func (c *Client) List(ctx context.Context, request *apiv1.ListRequest) (*apiv1.ListResponse, error) {
+	request = proto.CloneOf(request)
+	request.MinIndex = max(request.MinIndex, c.Index())
+	return callIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListResponse, error) {
+		return e.config.List(ctx, request)
+	})
+}
+
+// CreateEnrollment returns a token for Enroll.
+func (c *Client) CreateEnrollment(ctx context.Context, request *apiv1.CreateEnrollmentRequest) (*apiv1.CreateEnrollmentResponse, error) {
+	request = proto.CloneOf(request)
+	if len(request.Secret) == 0 {
+		request.Secret = make([]byte, apicodec.SecretSize)
+		rand.Read(request.Secret)
+	}
+	return callIndexed(ctx, c, writePolicy, func(ctx context.Context, e *endpoint) (*apiv1.CreateEnrollmentResponse, error) {
+		return e.config.CreateEnrollment(ctx, request)
+	})
+}
+
+// Block denies identity at every controller that the client reaches, because
+// those may be unable to reach each other.
+func (c *Client) Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error) {
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.BlockResponse, error) {
+		return e.config.Block(ctx, &apiv1.BlockRequest{Identity: identity})
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := &apiv1.BlockResponse{}
+	for _, response := range responses {
+		merged.Committed = merged.Committed || response.Committed
+		merged.RegionDurable = merged.RegionDurable || response.RegionDurable
+		merged.Identities = mergeNames(merged.Identities, response.Identities)
+		merged.Index = max(merged.Index, response.Index)
+		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
+		merged.Unsaved = mergeNames(merged.Unsaved, response.Unsaved)
+	}
+	c.ObserveIndex(merged.Index)
+	return merged, nil
+}
+
+// mergeNames returns the sorted union of first and second.
+func mergeNames(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+// Unblock lifts a block, committed or not. It needs quorum.
+func (c *Client) Unblock(ctx context.Context, identity string) (*apiv1.ApplyResponse, error) {
+	update := &apiv1.Update{Body: &apiv1.Update_SetBlocked{SetBlocked: &apiv1.SetFlag{Name: identity}}}
+	return c.Apply(ctx, &apiv1.ApplyRequest{Transaction: &apiv1.Transaction{Updates: []*apiv1.Update{update}}})
+}

@@ -1,0 +1,110 @@
+package apiclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// Login returns a session token. idToken is empty except for a staff identity.
+func (c *Client) Login(ctx context.Context, idToken string) (*apiv1.LoginResponse, error) {
+	request := &apiv1.LoginRequest{IdToken: idToken, MinIndex: c.Index()}
+	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
+		return e.device.Login(ctx, request)
+	})
+}
+
+// ListServices returns the services that the identity may dial.
+func (c *Client) ListServices(ctx context.Context, request *apiv1.ListServicesRequest) (*apiv1.ListServicesResponse, error) {
+	request = &apiv1.ListServicesRequest{MinIndex: max(request.MinIndex, c.Index()), Linearizable: request.Linearizable, IdToken: request.IdToken}
+	return callIndexed(ctx, c, selectReadPolicy(request.Linearizable), func(ctx context.Context, e *endpoint) (*apiv1.ListServicesResponse, error) {
+		return e.device.ListServices(ctx, request)
+	})
+}
+
+// RefreshDirectory returns a copy of the credentials with current addresses and
+// roots, and saves it if the client has an identity file. The addresses include
+// each of routers that the identity may use. It works without quorum.
+func (c *Client) RefreshDirectory(ctx context.Context, routers ...string) (*pki.Credentials, error) {
+	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{Routers: routers})
+	if err != nil {
+		return nil, err
+	}
+	return c.saveCredentials(applyDirectory(c.credentials, directory))
+}
+
+// RefreshControllers is RefreshDirectory, but rewrites the identity file only if
+// the controllers' addresses have changed.
+func (c *Client) RefreshControllers(ctx context.Context) error {
+	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{})
+	if err != nil || c.identityFile == "" {
+		return err
+	}
+	// A renewal or an enrollment may have replaced the file since Open.
+	stored, err := pki.LoadCredentials(c.identityFile)
+	if err != nil || stored.ClusterID != c.credentials.ClusterID {
+		return err
+	}
+	if slices.Equal(slices.Sorted(slices.Values(directory.Controllers)), slices.Sorted(slices.Values(stored.Controllers))) {
+		return nil
+	}
+	_, err = c.saveCredentials(applyDirectory(stored, directory))
+	return err
+}
+
+// ResolveRouterNames returns the names of at most 64 routers.
+func (c *Client) ResolveRouterNames(ctx context.Context, routerIDs []uint32) (map[uint32]string, error) {
+	directory, err := c.getDirectory(ctx, &apiv1.GetDirectoryRequest{RouterIds: routerIDs})
+	return directory.GetRouterNames(), err
+}
+
+func (c *Client) getDirectory(ctx context.Context, request *apiv1.GetDirectoryRequest) (*apiv1.Directory, error) {
+	request.MinIndex = c.Index()
+	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.Directory, error) {
+		return e.device.GetDirectory(ctx, request)
+	})
+}
+
+// RenewCertificate is like RefreshDirectory, and also renews the certificate.
+func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error) {
+	response, err := callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.RenewCertificateResponse, error) {
+		return e.device.RenewCertificate(ctx, &apiv1.RenewCertificateRequest{MinIndex: c.Index()})
+	})
+	if err != nil {
+		return nil, err
+	}
+	renewed, err := c.credentials.WithChain(response.Chain, response.Directory.GetRoots())
+	if err != nil {
+		return nil, apierror.New(apierror.Internal, "renewed certificate: %v", err)
+	}
+	return c.saveCredentials(applyDirectory(renewed, response.Directory))
+}
+
+// saveCredentials returns credentials even if it cannot save them.
+func (c *Client) saveCredentials(credentials *pki.Credentials) (*pki.Credentials, error) {
+	if c.identityFile == "" {
+		return credentials, nil
+	}
+	return credentials, credentials.Save(c.identityFile)
+}
+
+// applyDirectory only adds roots, so that the current certificate stays valid,
+// and only adds revoked issuers, because the directory may be stale.
+func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory) *pki.Credentials {
+	result := *credentials
+	result.Roots = pki.MergeDER(credentials.Roots, directory.GetRoots())
+	result.RevokedIssuers = pki.MergeDER(credentials.RevokedIssuers, directory.GetRevokedIssuers())
+	if len(directory.GetControllers()) > 0 {
+		result.Controllers = directory.Controllers
+	}
+	if len(directory.GetRouters()) > 0 {
+		result.Routers = make([]pki.RouterAddress, len(directory.Routers))
+		for index, router := range directory.Routers {
+			result.Routers[index] = pki.RouterAddress{Name: router.Name, Address: router.Address}
+		}
+	}
+	return &result
+}

@@ -1,0 +1,46 @@
+package apiclient
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+)
+
+// localAddress names the controller of a local socket in URLs and errors.
+const localAddress = "localhost:0"
+
+// localNetwork connects every address to the socket in a data directory.
+type localNetwork struct {
+	transport.Network
+	dataDirectory string
+}
+
+func (n localNetwork) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	return apicodec.DialLocalSocket(ctx, n.dataDirectory)
+}
+
+// OpenLocal returns a client of the running controller that owns dataDirectory. It
+// has no credentials, can only read, and works however old the controller's state is.
+func OpenLocal(dataDirectory string) (*Client, error) {
+	network := localNetwork{dataDirectory: dataDirectory}
+	c, err := newClient([]string{localAddress}, nil, Options{Network: network})
+	if err != nil {
+		return nil, err
+	}
+	// The socket speaks HTTP/1.1 without TLS, so a probe needs a second connection.
+	e := c.pool.listEndpoints()[0]
+	e.transport.Protocols = new(http.Protocols)
+	e.transport.Protocols.SetHTTP1(true)
+	e.transport.MaxConnsPerHost = 0
+	e.transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := observedNetwork{network, e}.Dial(ctx, address)
+		if err != nil {
+			return nil, dialError{err}
+		}
+		return conn, nil
+	}
+	return c, nil
+}

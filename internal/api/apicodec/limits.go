@@ -1,0 +1,14 @@
+package apicodec
+
+import "github.com/wirrin-logistics/holdfast/internal/api/apierror"
+
+// MaxApplyRequestSize bounds an encoded ApplyRequest, in bytes.
+const MaxApplyRequestSize = 64 << 20
+
+// CheckRequestSize refuses a request of more than maxSize bytes.
+func CheckRequestSize(size, maxSize int64) error {
+	if size > maxSize {
+		return apierror.New(apierror.InvalidArgument, "the request has %d bytes, expected at most %d", size, maxSize)
+	}
+	return nil
+}

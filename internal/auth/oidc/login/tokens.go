@@ -1,0 +1,131 @@
+package login
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/oauth2"
+
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
+)
+
+const (
+	formatVersion = 1
+	// fileSuffix names the file beside an identity file that holds its Tokens.
+	fileSuffix       = ".oidc"
+	lockPollInterval = 20 * time.Millisecond
+)
+
+// Tokens is the result of a login at a provider.
+type Tokens struct {
+	Version       int    `json:"version"`
+	ClientID      string `json:"client_id"`
+	ClientSecret  string `json:"client_secret,omitempty"`
+	TokenEndpoint string `json:"token_endpoint"`
+	IDToken       string `json:"id_token"`
+	// RefreshToken is empty if the provider issued none.
+	RefreshToken string `json:"refresh_token,omitempty"`
+	// ReceivedAt and ExpiresAt are readings of this machine's clock, which may differ from the provider's.
+	ReceivedAt time.Time `json:"received_at"`
+	ExpiresAt  time.Time `json:"expires_at"`
+}
+
+// readWallClock drops the monotonic reading, which stops while a laptop sleeps.
+func readWallClock() time.Time { return time.Now().Round(0) }
+
+func (t *Tokens) buildConfig() *oauth2.Config {
+	return &oauth2.Config{
+		ClientID: t.ClientID, ClientSecret: t.ClientSecret,
+		Endpoint: oauth2.Endpoint{TokenURL: t.TokenEndpoint, AuthStyle: oauth2.AuthStyleInParams},
+	}
+}
+
+// adoptResponse takes the refresh token even if it fails, because the provider may have revoked the previous one.
+func (t *Tokens) adoptResponse(response *oauth2.Token) error {
+	t.RefreshToken = response.RefreshToken
+	idToken, _ := response.Extra("id_token").(string)
+	if idToken == "" {
+		return errors.New("the provider's response has no id_token")
+	}
+	parsed, err := oidc.ParseToken(idToken)
+	if err != nil {
+		return err
+	}
+	issuedAt, expiresAt := parsed.ReadValidity()
+	t.IDToken = idToken
+	t.ReceivedAt = readWallClock()
+	t.ExpiresAt = expiresAt
+	if !issuedAt.IsZero() {
+		t.ExpiresAt = t.ReceivedAt.Add(expiresAt.Sub(issuedAt))
+	}
+	return nil
+}
+
+// isRefreshDue holds in the second half of the ID token's lifetime, and if the clock has been set back.
+func (t *Tokens) isRefreshDue(now time.Time) bool {
+	return now.Before(t.ReceivedAt) || now.Sub(t.ReceivedAt) >= t.ExpiresAt.Sub(t.ReceivedAt)/2
+}
+
+// Save stores the tokens beside identityFile, for its owner only.
+func (t *Tokens) Save(ctx context.Context, identityFile string) error {
+	unlock, err := lockTokens(ctx, identityFile)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return t.writeFile(identityFile)
+}
+
+func (t *Tokens) writeFile(identityFile string) error {
+	content, err := json.Marshal(t)
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteCompanion(identityFile+fileSuffix, identityFile, content)
+}
+
+// RemoveTokens deletes the tokens of identityFile, if it has any.
+func RemoveTokens(identityFile string) error {
+	if err := os.Remove(identityFile + fileSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// loadTokens returns an error with fs.ErrNotExist if identityFile has no tokens.
+func loadTokens(identityFile string) (*Tokens, error) {
+	path, tokens := identityFile+fileSuffix, &Tokens{}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, tokens); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if tokens.Version != formatVersion {
+		return nil, fmt.Errorf("%s has version=%d, expected %d", path, tokens.Version, formatVersion)
+	}
+	return tokens, nil
+}
+
+// lockTokens excludes other processes, because a provider may end a login whose refresh token is used twice.
+func lockTokens(ctx context.Context, identityFile string) (unlock func(), err error) {
+	path := identityFile + fileSuffix + ".lock"
+	if err := atomicfile.CreateCompanion(path, identityFile); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*requestTimeout)
+	defer cancel()
+	lock := flock.New(path)
+	if _, err := lock.TryLockContext(ctx, lockPollInterval); err != nil {
+		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	return func() { _ = lock.Unlock() }, nil
+}

@@ -1,0 +1,136 @@
+package bootstrap
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// AddController commits a new member and writes its files to
+// outputDirectory/NAME. Once started there, it catches up and becomes a voter.
+// A call that was interrupted, or whose outcome is unknown, can be repeated.
+func AddController(ctx context.Context, admin *apiclient.Client, rootKeyFile string, member Member, outputDirectory string) (ControllerFiles, error) {
+	if err := member.validate(); err != nil {
+		return ControllerFiles{}, err
+	}
+	root, settings, err := loadTrustedRoot(ctx, admin, rootKeyFile)
+	if err != nil {
+		return ControllerFiles{}, err
+	}
+	files := locateFiles(outputDirectory, member)
+	earlier, directoryError := loadUnstartedMember(files, root.ClusterID, member.Name)
+	if earlier != nil {
+		// After this call the earlier write has applied, or never will.
+		if _, err := admin.ResolveRequest(ctx, formatAddRequestID(earlier)); err != nil {
+			return ControllerFiles{}, err
+		}
+	}
+	// The status can still list a member whose removal is committed.
+	members, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CONTROLLER}, Linearizable: true})
+	if err != nil {
+		return ControllerFiles{}, err
+	}
+	var addresses []string
+	for _, object := range members.Objects {
+		existing := object.GetController()
+		hasEarlierKey := earlier != nil && bytes.Equal(existing.NodeKey, earlier.PublicKey())
+		if hasEarlierKey && existing.Region == member.Region && existing.Address == member.Address {
+			return files, nil
+		}
+		if existing.Name == member.Name || existing.Address == member.Address {
+			return ControllerFiles{}, apierror.New(apierror.Conflict, "controller %q at %s is already a member: remove it first", existing.Name, existing.Address)
+		}
+		addresses = append(addresses, existing.Address)
+	}
+	if directoryError != nil {
+		return ControllerFiles{}, directoryError
+	}
+	status, err := admin.GetStatus(ctx)
+	if err != nil {
+		return ControllerFiles{}, err
+	}
+	credentials, object, err := issueMember(root, status.NextControllerId, member, time.Now())
+	if err != nil {
+		return ControllerFiles{}, err
+	}
+	credentials.Roots = pki.MergeDER(credentials.Roots, settings.Roots)
+	credentials.Controllers = append(credentials.Controllers, addresses...)
+	// The keys are saved first, because a write with an unknown outcome may need them.
+	if err := saveMember(files, member, credentials); err != nil {
+		return files, err
+	}
+	_, err = admin.Apply(ctx, &apiv1.ApplyRequest{RequestId: formatAddRequestID(credentials), Transaction: store.Put(object)})
+	if errors.Is(err, apierror.OutcomeUnknown) {
+		return files, apierror.New(apierror.OutcomeUnknown, "%s; repeat the command to finish it", apierror.ToProto(err).Message)
+	}
+	if err != nil {
+		return ControllerFiles{}, errors.Join(err, os.RemoveAll(files.Directory))
+	}
+	return files, nil
+}
+
+// formatAddRequestID derives the ID from the saved key, so that a later process can resolve the write.
+func formatAddRequestID(credentials *pki.Credentials) string {
+	return fmt.Sprintf("cluster-add-%x", credentials.PublicKey()[:16])
+}
+
+// loadUnstartedMember returns the credentials that an earlier AddController saved for name, or nil if it
+// saved none. The error is CONFLICT if files.Directory holds anything else, such as a controller's data.
+func loadUnstartedMember(files ControllerFiles, clusterID, name string) (*pki.Credentials, error) {
+	entries, err := os.ReadDir(files.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var credentials *pki.Credentials
+	// os.ReadDir sorts the config file before the credentials, which saveMember writes first.
+	for _, entry := range slices.Backward(entries) {
+		switch path := filepath.Join(files.Directory, entry.Name()); {
+		case atomicfile.IsTemporary(path, files.CredentialsFile), atomicfile.IsTemporary(path, files.ConfigFile):
+		case path == files.ConfigFile && credentials != nil:
+		case path == files.CredentialsFile:
+			credentials, err = pki.LoadCredentials(path)
+			if err != nil || credentials.ClusterID != clusterID || credentials.Role != pki.RoleController || credentials.Name != name {
+				return nil, newExistsError(path)
+			}
+		default:
+			return nil, newExistsError(path)
+		}
+	}
+	return credentials, nil
+}
+
+// loadTrustedRoot returns the root in rootKeyFile if the cluster trusts it.
+func loadTrustedRoot(ctx context.Context, admin *apiclient.Client, rootKeyFile string) (*pki.Root, *apiv1.ClusterSettings, error) {
+	root, err := pki.LoadRoot(rootKeyFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	listed, err := admin.List(ctx, &apiv1.ListRequest{Kinds: []apiv1.Kind{apiv1.Kind_KIND_CLUSTER_SETTINGS}, Linearizable: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(listed.Objects) != 1 {
+		return nil, nil, fmt.Errorf("the cluster has %d settings objects, expected 1", len(listed.Objects))
+	}
+	settings := listed.Objects[0].GetClusterSettings()
+	if !slices.ContainsFunc(settings.GetRoots(), func(trusted []byte) bool { return bytes.Equal(trusted, root.Certificate) }) {
+		return nil, nil, apierror.New(apierror.InvalidArgument, "%s is not a root of cluster %q", rootKeyFile, settings.GetClusterId())
+	}
+	return root, settings, nil
+}

@@ -1,0 +1,332 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const maxServiceNameSize = 1024
+
+// DialRequest describes a new stream.
+type DialRequest struct {
+	Service string
+	// Network is "tcp" or "udp".
+	Network     string
+	Destination string
+	// EarlyData is retained until the dial ends.
+	EarlyData []byte
+	// FailsOnRefusal ends the dial once every listener has refused it.
+	FailsOnRefusal bool
+	// OnlyRoute, if not nil, is the one route that the open takes.
+	OnlyRoute *protocol.Route
+}
+
+type onlyRouteKey struct{}
+
+// WithOnlyRoute makes the dials under the returned context test route. An open
+// otherwise takes both routes, and only the faster one is ever seen to work.
+func WithOnlyRoute(ctx context.Context, route protocol.Route) context.Context {
+	return context.WithValue(ctx, onlyRouteKey{}, &route)
+}
+
+// FindOnlyRoute returns the route of WithOnlyRoute, or nil.
+func FindOnlyRoute(ctx context.Context) *protocol.Route {
+	route, _ := ctx.Value(onlyRouteKey{}).(*protocol.Route)
+	return route
+}
+
+// dial is one call of Machine.Dial. It waits in its target or has a channel, and
+// takes another channel only while no host can have received its early data.
+type dial struct {
+	DialRequest
+	target    *target
+	startedAt clock.Instant
+	// done is nil once the dial has ended.
+	done    func(*Channel, error)
+	channel *Channel
+	// timer runs while channel is unanswered.
+	timer clock.Timer
+	// isSilent says that the answer to the open of channel is overdue.
+	isSilent bool
+	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
+	excluded    []ids.Binding
+	awaitsOffer bool
+	// denialCount counts the denials that a new token or offer might cure, and timeoutCount the unanswered opens.
+	denialCount, timeoutCount int
+	// err is the last failure, and isRefused says that it is a listener's refusal.
+	err       error
+	isRefused bool
+	// cancelCause is set by Cancel.
+	cancelCause error
+}
+
+func validateServiceName(service string) error {
+	if service == "" || len(service) > maxServiceNameSize {
+		return apierror.New(apierror.InvalidArgument, "service name size=%d is not in 1..%d", len(service), maxServiceNameSize)
+	}
+	return nil
+}
+
+func (r *DialRequest) validate() error {
+	if r.Network != endpoint.NetworkTCP && r.Network != endpoint.NetworkUDP {
+		return apierror.New(apierror.InvalidArgument, `network is %q, expected "tcp" or "udp"`, r.Network)
+	}
+	if len(r.EarlyData) > endpoint.MaxEarlyDataSize {
+		return apierror.New(apierror.InvalidArgument, "early data size=%d exceeds limit=%d", len(r.EarlyData), endpoint.MaxEarlyDataSize)
+	}
+	return validateServiceName(r.Service)
+}
+
+// Dial calls done once a host has accepted the stream. At most one host receives the early
+// data. If the error matches OUTCOME_UNKNOWN a host may have, and after any other error none has.
+func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channel, error)) Cancel {
+	err := request.validate()
+	if m.isClosed {
+		err = ErrClosed
+	}
+	if err != nil {
+		done(nil, err)
+		return func(clock.Instant, error) {}
+	}
+	m.start(now)
+	d := &dial{DialRequest: request, target: m.findTarget(request.Service), startedAt: now, done: done}
+	d.timer.Fire = d.handleTimeout
+	d.awaitsOffer = m.canOpen() && d.shouldResolveFirst(now)
+	if !m.canOpen() || !d.target.isAuthorized() || !d.tryOpen(now) {
+		d.target.addWaiting(d)
+		m.invalidate(now)
+	}
+	m.finishInput(now)
+	return d.cancel
+}
+
+// shouldResolveFirst reports whether the ingress must answer before it gets the early data. If it has failed
+// together with the listener, the dial can then take another of each, and does not end in OUTCOME_UNKNOWN.
+// That costs a round trip to the ingress, so it is done only where that is short. See journal/region-loss.md.
+func (d *dial) shouldResolveFirst(now clock.Instant) bool {
+	t := d.target
+	s := &t.machine.selection
+	hasAlternatives := len(t.offered) > 1 && len(s.routers) > 1
+	isIngressNear := s.ingress.detector.Latency.Minimum() <= 2*nearRoundTrip
+	isIngressUnproven := now.Sub(s.ingress.detector.ReceivedAt()) > overdueMargin
+	return len(d.EarlyData) > 0 && hasAlternatives && isIngressNear && isIngressUnproven && t.retry.err == nil
+}
+
+func (d *dial) cancel(now clock.Instant, cause error) {
+	if d.done == nil {
+		return
+	}
+	t := d.target
+	last := d.err
+	if d.channel == nil && t.retry.err != nil {
+		last = t.retry.err
+	}
+	d.cancelCause = t.machine.joinLastError(cause, last)
+	if d.channel != nil {
+		d.channel.stream.Fail(now, d.cancelCause)
+		return
+	}
+	t.removeWaiting(func(other *dial) bool { return other == d })
+	d.finish(nil, d.cancelCause)
+}
+
+func (d *dial) finish(channel *Channel, err error) {
+	done := d.done
+	d.done = nil
+	d.target.machine.config.Timers.Cancel(&d.timer)
+	done(channel, err)
+}
+
+// handleOffer lets the dial try the listeners again if none of them is new.
+func (d *dial) handleOffer() {
+	if !d.awaitsOffer {
+		return
+	}
+	d.awaitsOffer = false
+	hasNewListener := slices.ContainsFunc(d.target.offered, func(listener offeredListener) bool {
+		return listener.weight > 0 && !slices.Contains(d.excluded, listener.binding)
+	})
+	if !hasNewListener {
+		d.excluded = nil
+	}
+}
+
+// tryOpen reports whether the dial has stopped waiting, because it has a channel or has ended.
+func (d *dial) tryOpen(now clock.Instant) bool {
+	t := d.target
+	for !d.awaitsOffer {
+		listener := t.selectListener(now, d.excluded)
+		if listener == nil {
+			return d.handleExhaustion(now)
+		}
+		err := d.open(now, listener)
+		if err == nil {
+			return true
+		}
+		if errors.Is(err, apierror.InvalidArgument) && listener.statement != nil {
+			d.finish(nil, err)
+			return true
+		}
+		if errors.Is(err, apierror.UnknownKey) {
+			t.machine.requestKeys(now)
+		}
+		d.excluded = append(d.excluded, listener.binding)
+		d.err = apierror.New(apierror.Unavailable, "listener binding=%x of service %q cannot be used: %v", listener.binding, t.name, err)
+		d.isRefused = false
+	}
+	return false
+}
+
+// handleExhaustion runs when no offered listener is left, and reports whether the dial has ended.
+func (d *dial) handleExhaustion(now clock.Instant) bool {
+	t := d.target
+	// A refused token says nothing about the listener, and the dial is repeated with another.
+	if d.FailsOnRefusal && d.isRefused && !isProofRefusal(d.err) {
+		d.finish(nil, d.err)
+		return true
+	}
+	d.awaitsOffer = true
+	if len(d.excluded) > 0 {
+		// The ingress's cache has had its chance if this offer is younger than the dial.
+		t.skipsCache = t.skipsCache || t.offeredAt >= d.startedAt
+		t.requestOffer(now, d.err)
+	} else if t.offered != nil {
+		t.requestOffer(now, &apierror.Error{Code: apierror.NoTerminator, Message: "no listener accepts new streams", RetryAfter: overdueMargin})
+	}
+	return false
+}
+
+func (d *dial) open(now clock.Instant, listener *offeredListener) error {
+	t := d.target
+	m := t.machine
+	if err := t.verifyListener(listener); err != nil {
+		return err
+	}
+	options := endpoint.DialOptions{Listener: listener.statement, Network: d.Network, Destination: d.Destination, EarlyData: d.EarlyData}
+	if !m.session.listsService(t.serviceID) {
+		options.Grant = t.grant
+	}
+	channel := &Channel{dial: d, tokenSerial: m.session.serial}
+	stream, err := m.endpoint.Dial(options, channel)
+	if err != nil {
+		return err
+	}
+	channel.stream = stream
+	channel.remote = t.addStream(listener)
+	d.channel = channel
+	d.isSilent = false
+	ingress := m.selection.ingress
+	ingress.presentToken()
+	if t.isOutranked(listener) {
+		// This keeps the ingress from refusing the listener for its rank.
+		m.sendResolve(now, ingress, &wirev1.Resolve{Service: t.name, Binding: uint64(listener.binding)}, func(clock.Instant, *wirev1.Offer, error) {})
+	}
+	roundTrip := channel.attach(now, ingress)
+	m.config.Timers.Schedule(&d.timer, now.Add((connectStagger+3*roundTrip)<<min(d.timeoutCount, maxRequestDoublings)))
+	t.recordUse(now)
+	return nil
+}
+
+func (d *dial) handleTimeout(now clock.Instant) {
+	if d.channel.stream.IsAnswered() {
+		return
+	}
+	timers := d.target.machine.config.Timers
+	if until := timers.ExtendWait(now, d.channel.attachedAt); until > now {
+		timers.Schedule(&d.timer, until)
+		return
+	}
+	d.handleSilence(now, apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", d.channel.remote.hostID, d.Service))
+}
+
+// handleSilence makes new dials prefer other listeners, and keeps the offer current. A dial without
+// early data moves if there is another listener. One with early data gives up only on an offline one.
+func (d *dial) handleSilence(now clock.Instant, cause error) {
+	t := d.target
+	m := t.machine
+	binding := d.channel.remote.binding
+	d.err = cause
+	d.isSilent = true
+	if listener := t.findOffered(binding); listener != nil {
+		listener.avoidedUntil = now.Add(settleTime)
+	}
+	if len(d.EarlyData) == 0 && t.selectListener(now, append(slices.Clip(d.excluded), binding)) != nil {
+		d.channel.stream.Fail(now, cause)
+		return
+	}
+	// Each check costs a resolve, so an open that is queued at a busy host is checked ever less often.
+	m.config.Timers.Schedule(&d.timer, now.Add(max(connectStagger, now.Sub(d.startedAt)/4)))
+	if !d.channel.isDetached() {
+		d.channel.requestCircuit()
+		m.invalidate(now)
+	}
+}
+
+// handleFailure runs when the stream of d.channel ends before a host has accepted it.
+func (d *dial) handleFailure(now clock.Instant, err error) {
+	t := d.target
+	m := t.machine
+	channel := d.channel
+	d.channel = nil
+	d.err = err
+	d.isRefused = channel.stream.IsRefused()
+	m.config.Timers.Cancel(&d.timer)
+	switch {
+	case len(d.EarlyData) > 0 && channel.mayHaveReachedHost && !d.isRefused:
+		d.finish(nil, fmt.Errorf("%w: a host may have received the early data: %w", apierror.OutcomeUnknown, err))
+		return
+	case d.cancelCause != nil || m.isClosed:
+		d.finish(nil, err)
+		return
+	case d.isDenied(now, channel, err):
+		d.finish(nil, err)
+		return
+	case d.isRefused && !isProofRefusal(err), channel.mayHaveReachedHost && !d.isRefused:
+		d.excluded = append(d.excluded, channel.remote.binding)
+		if !d.isRefused {
+			d.timeoutCount++
+		}
+	default:
+		// The offer, the grant or the token is out of date.
+		t.skipsCache = t.skipsCache || !errors.Is(err, apierror.Rejected)
+		if t.offeredAt <= channel.attachedAt {
+			t.offered = nil
+			t.requestOffer(now, err)
+		}
+	}
+	t.addWaiting(d)
+	m.invalidate(now)
+}
+
+// isDenied reports whether err is final. The first denial that rests on a cached
+// offer, grant or token is not: the dial is repeated with new ones.
+func (d *dial) isDenied(now clock.Instant, channel *Channel, err error) bool {
+	if !isDenial(err) && !isProofRefusal(err) {
+		return false
+	}
+	if d.isRefused && !isProofRefusal(err) {
+		return true
+	}
+	d.denialCount++
+	d.target.grant = nil
+	if errors.Is(err, apierror.UnknownKey) {
+		// The host asks for the keys by itself, unless the token's key has been removed.
+		if d.denialCount%4 == 0 {
+			d.target.machine.discardToken(now, channel.tokenSerial)
+		}
+		return false
+	}
+	if d.isRefused && d.denialCount == 1 {
+		d.target.machine.discardToken(now, channel.tokenSerial)
+	}
+	return d.denialCount > 1
+}

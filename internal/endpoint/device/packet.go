@@ -1,0 +1,180 @@
+package device
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
+)
+
+// PacketQueue joins a listener's flows of datagrams into the reading and
+// writing half of a net.PacketConn. It has no goroutine.
+type PacketQueue struct {
+	// driver is the lock of every other field.
+	driver  *endpoint.Driver
+	changed *sync.Cond
+	flows   ordered.Map[*FlowAddress, *FlowAddress]
+	// readable holds the flows that have a datagram or have ended, in the order in which to serve them.
+	readable   []*FlowAddress
+	lastNumber uint64
+	// readDeadline and writeDeadline are clock.Never if there is none. timer fires at readDeadline.
+	readDeadline, writeDeadline clock.Instant
+	timer                       clock.Timer
+	isClosed                    bool
+}
+
+// FlowAddress names one flow of one client. It implements net.Addr.
+type FlowAddress struct {
+	queue  *PacketQueue
+	stream *endpoint.Stream
+	name   string
+	// isQueued says that queue.readable holds the flow.
+	isQueued bool
+}
+
+// Network returns "holdfast".
+func (*FlowAddress) Network() string { return endpoint.Address("").Network() }
+
+// String returns the client's verified identity name, a colon and the number of the flow.
+func (f *FlowAddress) String() string { return f.name }
+
+// HandleChange implements endpoint.Observer.
+func (f *FlowAddress) HandleChange() {
+	if !f.isQueued && f.stream.IsReadable() && f.queue.flows.Has(f) {
+		f.isQueued = true
+		f.queue.readable = append(f.queue.readable, f)
+		f.queue.changed.Signal()
+	}
+}
+
+// NewPacketQueue returns a queue with no flows.
+func NewPacketQueue(driver *endpoint.Driver) *PacketQueue {
+	q := &PacketQueue{driver: driver, changed: sync.NewCond(driver), readDeadline: clock.Never, writeDeadline: clock.Never}
+	q.timer.Fire = func(clock.Instant) { q.changed.Broadcast() }
+	return q
+}
+
+// Offer accepts a flow. The caller holds the lock.
+func (q *PacketQueue) Offer(now clock.Instant, incoming *endpoint.Stream) {
+	if incoming.Confirm(now) != nil {
+		return
+	}
+	q.lastNumber++
+	flow := &FlowAddress{queue: q, stream: incoming, name: fmt.Sprintf("%s:%d", incoming.PeerName(), q.lastNumber)}
+	q.flows.Set(flow, flow)
+	incoming.SetObserver(flow)
+	flow.HandleChange()
+}
+
+// CloseLocked ends every flow. The caller holds the lock.
+func (q *PacketQueue) CloseLocked() {
+	q.isClosed = true
+	q.readable = nil
+	for _, flow := range q.flows.CloneValues() {
+		q.closeFlow(flow)
+	}
+	q.driver.Timers().Cancel(&q.timer)
+	q.changed.Broadcast()
+}
+
+func (q *PacketQueue) closeFlow(flow *FlowAddress) {
+	q.flows.Delete(flow)
+	flow.stream.Close(q.driver.Now())
+}
+
+func (q *PacketQueue) checkUsable(deadline clock.Instant) error {
+	if q.isClosed {
+		return net.ErrClosed
+	}
+	if q.driver.Now() >= deadline {
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+// ReadFrom returns one datagram, cut to fit buffer. Flows take turns.
+func (q *PacketQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	q.driver.Lock()
+	defer q.driver.Unlock()
+	for {
+		if err := q.checkUsable(q.readDeadline); err != nil {
+			return 0, nil, err
+		}
+		if len(q.readable) == 0 {
+			q.changed.Wait()
+			continue
+		}
+		flow := q.readable[0]
+		q.readable[0] = nil
+		q.readable = q.readable[1:]
+		if !flow.stream.IsReadable() {
+			flow.isQueued = false
+			continue
+		}
+		size, err := flow.stream.Read(q.driver.Now(), buffer)
+		flow.isQueued = false
+		if err != nil {
+			q.closeFlow(flow)
+			continue
+		}
+		flow.HandleChange()
+		return size, flow, nil
+	}
+}
+
+// WriteTo sends one datagram on the flow that ReadFrom named as address. As with
+// UDP, a datagram for a client that has gone is dropped.
+func (q *PacketQueue) WriteTo(data []byte, address net.Addr) (int, error) {
+	flow, isFlow := address.(*FlowAddress)
+	if !isFlow || flow.queue != q {
+		return 0, apierror.New(apierror.InvalidArgument, "address=%v did not come from this listener's ReadFrom", address)
+	}
+	q.driver.Lock()
+	defer q.driver.Unlock()
+	if err := q.checkUsable(q.writeDeadline); err != nil {
+		return 0, err
+	}
+	if !q.flows.Has(flow) || flow.stream.HasEnded() {
+		return len(data), nil
+	}
+	return flow.stream.Write(q.driver.Now(), data)
+}
+
+func (q *PacketQueue) convertDeadline(deadline time.Time) clock.Instant {
+	const maxTimeout = 100 * 365 * 24 * time.Hour
+	if deadline.IsZero() {
+		return clock.Never
+	}
+	return q.driver.Now().Add(min(max(time.Until(deadline), 0), maxTimeout))
+}
+
+// SetDeadline implements net.PacketConn.
+func (q *PacketQueue) SetDeadline(deadline time.Time) error {
+	if err := q.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	return q.SetWriteDeadline(deadline)
+}
+
+// SetReadDeadline implements net.PacketConn.
+func (q *PacketQueue) SetReadDeadline(deadline time.Time) error {
+	q.driver.Lock()
+	defer q.driver.Unlock()
+	q.readDeadline = q.convertDeadline(deadline)
+	q.driver.Timers().Schedule(&q.timer, q.readDeadline)
+	return q.checkUsable(clock.Never)
+}
+
+// SetWriteDeadline implements net.PacketConn.
+func (q *PacketQueue) SetWriteDeadline(deadline time.Time) error {
+	q.driver.Lock()
+	defer q.driver.Unlock()
+	q.writeDeadline = q.convertDeadline(deadline)
+	return q.checkUsable(clock.Never)
+}

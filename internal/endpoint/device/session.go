@@ -1,0 +1,320 @@
+package device
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxBeaconAge lets a login use the beacon of the last keepalive, and so take one round trip.
+	maxBeaconAge = protocol.DeviceKeepalive + protocol.KeepaliveGrace/2
+	// maxStaffRetryDelay bounds the backoff of a staff login. Routers end the circuits and binds
+	// of staff who have no session protocol.DeviceKeepalive after an outage.
+	maxStaffRetryDelay = protocol.DeviceKeepalive / 2
+	// degradedLeaseAge shows a lost quorum, because a healthy controller renews its lease every second.
+	degradedLeaseAge = 5 * time.Second
+)
+
+// Login is the outcome of one login or refresh attempt.
+type Login struct {
+	// Elapsed is the time since the attempt started.
+	Elapsed time.Duration
+	// Err is nil on success. The fields below are set only then.
+	Err error
+	// Token is the session's JWT. Do not log it.
+	Token    string
+	Lifetime time.Duration
+	// Index is the log index at which the controller decided.
+	Index uint64
+}
+
+type loginStep uint8
+
+const (
+	loginIdle loginStep = iota
+	loginAwaitsIDToken
+	// loginAwaitsBeacon lasts until the ingress has a fresh beacon, or has answered a ping without one.
+	loginAwaitsBeacon
+	loginAwaitsReply
+)
+
+// session holds the token. Its instants are on Config.Clock, so a device that
+// wakes with an expired token logs in before it dials.
+type session struct {
+	token string
+	// serial numbers the tokens from 1.
+	serial     uint32
+	serviceIDs []ids.Service
+	isStaff    bool
+	expiresAt  clock.Instant
+	// refreshAt is when the next login is due although nobody waits for it.
+	refreshAt clock.Instant
+
+	step loginStep
+	// startedAt, idToken and hasRequestedBeacon belong to the attempt in progress.
+	startedAt          clock.Instant
+	idToken            string
+	hasRequestedBeacon bool
+	retry              retry
+	waiting            waitList
+}
+
+// Connect ends once the device has an ingress and a session.
+func (m *Machine) Connect(now clock.Instant, done func(error)) Cancel {
+	return m.addOperation(now, &m.session.waiting, &m.session.retry, done)
+}
+
+// Reauthenticate is Connect with a new session.
+func (m *Machine) Reauthenticate(now clock.Instant, done func(error)) Cancel {
+	m.discardToken(now, m.session.serial)
+	return m.Connect(now, done)
+}
+
+func (m *Machine) hasToken() bool {
+	return m.session.token != "" && m.config.Clock.Now() < m.session.expiresAt
+}
+
+// discardToken forgets the token that serial numbers, unless a later one has replaced it.
+func (m *Machine) discardToken(now clock.Instant, serial uint32) {
+	if s := &m.session; s.serial == serial {
+		s.token = ""
+		s.refreshAt = 0
+	}
+	m.invalidate(now)
+}
+
+func (s *session) listsService(service ids.Service) bool {
+	_, isListed := slices.BinarySearch(s.serviceIDs, service)
+	return isListed
+}
+
+// needsSessionNow reports whether an application waits for something that needs a session.
+func (m *Machine) needsSessionNow() bool {
+	return len(m.session.waiting) > 0 || m.activeTargets.Len() > 0 || m.movingRemotes.Len() > 0 || m.needsFirstView()
+}
+
+func (m *Machine) reconcileSession(now clock.Instant) {
+	s := &m.session
+	ingress := m.selection.ingress
+	if ingress == nil {
+		return
+	}
+	hasToken := m.hasToken()
+	if hasToken {
+		s.waiting.succeed()
+		for _, a := range m.selection.attachments {
+			if a == ingress || a.channels.Len() > 0 {
+				a.presentToken()
+			}
+		}
+	}
+	if s.step == loginIdle && m.isLoginDue(now, hasToken) {
+		s.startedAt = m.config.Clock.Now()
+		s.hasRequestedBeacon = false
+		s.step = loginAwaitsBeacon
+		if m.config.NeedsIDToken {
+			s.step = loginAwaitsIDToken
+			m.output.FetchIDToken()
+		}
+	}
+	if s.step == loginAwaitsBeacon {
+		m.sendLogin(now, ingress)
+	}
+}
+
+func (m *Machine) isLoginDue(now clock.Instant, hasToken bool) bool {
+	s := &m.session
+	isStaffHostStarting := m.config.NeedsIDToken && m.listeners.startingCount > 0
+	if !hasToken && (m.needsSessionNow() || isStaffHostStarting) {
+		return s.retry.isDue(m, now, true)
+	}
+	// A host needs no session, but only a login tells it to renew its certificate for a new CA.
+	isInUse := m.listeners.Len() > 0 || len(m.view.watchers) > 0 || m.selection.ingress.channels.Len() > 0
+	if !hasToken && !isInUse {
+		return false
+	}
+	return m.hasReached(now, now.Add(s.refreshAt.Sub(m.config.Clock.Now()))) && s.retry.isDue(m, now, false)
+}
+
+// HandleIDToken answers Output.FetchIDToken.
+func (m *Machine) HandleIDToken(now clock.Instant, idToken string, err error) {
+	if m.isClosed {
+		return
+	}
+	if err != nil {
+		m.finishLogin(now, nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err))
+	} else {
+		m.session.idToken = idToken
+		m.session.step = loginAwaitsBeacon
+	}
+	m.invalidate(now)
+	m.finishInput(now)
+}
+
+func (m *Machine) sendLogin(now clock.Instant, ingress *Attachment) {
+	s := &m.session
+	beacon := ingress.beacon
+	if beacon == nil || m.config.Clock.Now().Sub(ingress.beaconAt) >= maxBeaconAge {
+		if !s.hasRequestedBeacon {
+			s.hasRequestedBeacon = true
+			ingress.requestWelcome(now)
+		} else if ingress.pingID == 0 {
+			ingress.needsController = true
+			m.finishLogin(now, nil, apierror.New(apierror.Unavailable, "router %q has not reached a controller", ingress.router.Name))
+		}
+		return
+	}
+	credentials := m.Credentials()
+	challenge := m.endpoint.Trust().NewChallenge()
+	login := &wirev1.LoginRequest{
+		Beacon: beacon, Signature: token.SignLogin(credentials.Key, credentials.ClusterID, ingress.routerID, beacon),
+		IdToken: s.idToken, WithView: m.coverFirstView(), Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash, MinIndex: m.knownIndex,
+	}
+	usesCachedBeacon := ingress.beaconAt < s.startedAt.Add(-time.Second)
+	s.step = loginAwaitsReply
+	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Login{Login: login}}
+	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+		if isProofRefusal(err) {
+			ingress.beacon = nil
+		}
+		if errors.Is(err, errMoved) || (isProofRefusal(err) && usesCachedBeacon) {
+			s.step = loginAwaitsBeacon
+			s.hasRequestedBeacon = false
+			return
+		}
+		if err == nil {
+			err = m.acceptLogin(ingress, challenge, reply.GetLogin())
+		}
+		if reply.GetLogin().GetRenewCertificate() {
+			m.requestRenewal(time.UnixMilli(beacon.TimeMs), reply.GetLogin().RenewBeforeMs)
+		}
+		if err != nil && !m.hasToken() {
+			ingress.requireController(now, err)
+		}
+		m.finishLogin(now, reply.GetLogin(), err)
+	})
+	// The router holds these until the login has confirmed the session.
+	for _, active := range m.activeTargets.Values() {
+		if len(active.offered) == 0 && !active.retry.isPending && !m.hasToken() {
+			active.resolve(now, false)
+		}
+	}
+}
+
+func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, reply *wirev1.LoginReply) error {
+	verified, err := m.endpoint.Trust().AcceptLogin(challenge, reply.GetToken(), reply.GetKeySet())
+	if err != nil {
+		return apierror.New(apierror.Unavailable, "router %q answered a login with an invalid token: %v", ingress.router.Name, err)
+	}
+	s := &m.session
+	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond
+	receivedAt := m.config.Clock.Now()
+	s.token = reply.Token
+	s.serial++
+	s.serviceIDs = verified.ServiceIDs
+	s.isStaff = verified.IsStaff
+	s.expiresAt = receivedAt.Add(lifetime - lifetime/100)
+	s.refreshAt = receivedAt.Add(m.computeRefreshDelay(reply))
+	ingress.tokenSerial = s.serial
+	ingress.router.forbidden = retry{}
+	m.knownIndex = max(m.knownIndex, reply.Index)
+	m.endpoint.SetToken(reply.Token)
+	m.removeExpiredTargets()
+	return nil
+}
+
+func (m *Machine) finishLogin(now clock.Instant, reply *wirev1.LoginReply, err error) {
+	s := &m.session
+	s.step = loginIdle
+	s.idToken = ""
+	s.retry.finish(m, now, err)
+	if err != nil && m.config.NeedsIDToken && !isDenial(err) {
+		s.retry.backgroundAt = max(s.retry.foregroundAt, min(s.retry.backgroundAt, now.Add(m.drawDuration(maxStaffRetryDelay, 0.5, 1))))
+	}
+	m.invalidate(now)
+	outcome := Login{Elapsed: m.config.Clock.Now().Sub(s.startedAt), Err: err}
+	if err == nil {
+		outcome.Token = reply.Token
+		outcome.Lifetime = time.Duration(reply.LifetimeMs) * time.Millisecond
+		outcome.Index = reply.Index
+	}
+	m.output.ReportLogin(outcome)
+	switch {
+	case err == nil:
+		m.acceptLoginView(reply.View)
+	case !m.hasToken():
+		m.failCalls(now, err)
+		if isDenial(err) {
+			for _, moving := range m.movingRemotes.CloneValues() {
+				moving.failDetached(now, err)
+			}
+		}
+	}
+}
+
+// computeRefreshDelay returns 35 to 48% of the token's lifetime, so that a device that
+// loses every controller keeps a token for more than half of it. If the issuer has no
+// quorum, the refresh comes no later than a uniform time at 70 to 95% of its lease,
+// so that the last token outlasts the lease by as much as possible.
+func (m *Machine) computeRefreshDelay(reply *wirev1.LoginReply) time.Duration {
+	delay := m.drawDuration(time.Duration(reply.LifetimeMs)*time.Millisecond, 0.35, 0.48)
+	age := time.Duration(reply.LeaseAgeMs) * time.Millisecond
+	limit := time.Duration(reply.LeaseLimitMs) * time.Millisecond
+	if age >= min(degradedLeaseAge, limit*2/5) && age < limit*7/10 {
+		delay = min(delay, m.drawDuration(limit, 0.7, 0.95)-age)
+	}
+	return max(delay, connectStagger)
+}
+
+// keyRefresh keeps cluster time and the signing keys current where logins do not.
+type keyRefresh struct {
+	retry retry
+	// isRequested says that a signature named an unknown key.
+	isRequested bool
+}
+
+func (m *Machine) requestKeys(now clock.Instant) {
+	m.keys.isRequested = true
+	m.invalidate(now)
+}
+
+func (m *Machine) reconcileKeys(now clock.Instant) {
+	k := &m.keys
+	ingress := m.selection.ingress
+	isHosting := m.listeners.Len() > 0
+	if ingress == nil || (!isHosting && !m.hasToken()) {
+		return
+	}
+	trust := m.endpoint.Trust()
+	maxAge := protocol.KeySetLifetime / 2
+	if isHosting {
+		maxAge = protocol.KeySetRefreshInterval - protocol.DeviceKeepalive
+	}
+	age := trust.Age()
+	isForeground := k.isRequested || age >= protocol.KeySetLifetime
+	if (age < maxAge && !isForeground) || !k.retry.isDue(m, now, isForeground) {
+		return
+	}
+	challenge := trust.NewChallenge()
+	k.isRequested = false
+	k.retry.isPending = true
+	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Keys{Keys: &wirev1.KeysRequest{Nonce: challenge.Nonce, KeySetHash: challenge.KeySetHash}}}
+	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
+		if err == nil {
+			err = trust.AcceptKeys(challenge, reply.GetKeys())
+		}
+		if err != nil && trust.Age() >= protocol.KeySetLifetime/2 {
+			ingress.requireController(now, err)
+		}
+		k.retry.finish(m, now, err)
+	})
+}

@@ -1,0 +1,171 @@
+package intercept
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv6"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+)
+
+const (
+	nicID         = 1
+	maxPacketSize = 65535
+)
+
+// device is a TUN device.
+type device interface {
+	// ReadPacket returns a packet that is valid until the next call. A TCP packet may exceed the segment size.
+	ReadPacket() ([]byte, error)
+	Close() error
+	// HasOffload reports whether the kernel segments and checksums the TCP packets that it is given.
+	HasOffload() bool
+	// WritePacket writes the concatenation of parts, of which headerSize bytes are headers. It is safe for
+	// concurrent use and does not wait for other writers. A packet that is refused is lost, as on any link.
+	WritePacket(offload stack.GSO, headerSize int, parts [][]byte)
+}
+
+// routeFunc returns false unless a service covers destination.
+type routeFunc func(network string, destination netip.AddrPort) (address.Route, bool)
+
+// packetStack ends the TCP connections and UDP flows that arrive on a TUN device, whatever their destination.
+type packetStack struct {
+	// ctx ends every connection and flow.
+	ctx       context.Context
+	stack     *stack.Stack
+	link      *deviceLink
+	findRoute routeFunc
+	dial      tunnel.DialFunc
+	flows     *tunnel.Flows
+	logger    *slog.Logger
+	// connectionSlots holds a value for each TCP connection that is being dialed or relayed.
+	connectionSlots chan struct{}
+	// datagramCount supplies the IPv4 IDs of UDP replies.
+	datagramCount atomic.Uint32
+}
+
+func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
+	s := &packetStack{
+		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
+		connectionSlots: make(chan struct{}, tunnel.MaxConnections),
+		link:            &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
+		stack: stack.New(stack.Options{
+			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
+			TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+		}),
+	}
+	s.flows = &tunnel.Flows{
+		Dial: dial, Reply: s.writeDatagram, Logger: logger,
+		FindRoute: func(key tunnel.FlowKey) (address.Route, bool) { return findRoute(address.UDP, key.Destination) },
+	}
+	for _, err := range []tcpip.Error{
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPSACKEnabled(true))),
+		// RACK takes a delayed goroutine for a lost segment on a path whose round trip is microseconds.
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPRecovery(0))),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: maxWindow, Max: maxWindow}),
+		s.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: 2 * maxWindow, Max: 2 * maxWindow}),
+		s.stack.CreateNIC(nicID, s.link),
+		s.stack.SetPromiscuousMode(nicID, true),
+		s.stack.SetSpoofing(nicID, true),
+	} {
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("configure the TCP/IP stack: %s", err)
+		}
+	}
+	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, tunnel.MaxConnections, s.handleConnect).HandlePacket)
+	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
+	return s, nil
+}
+
+// Close aborts what is still open.
+func (s *packetStack) Close() { s.stack.Close() }
+
+// Listen returns the sockets for a server at an IPv4 address inside the stack.
+func (s *packetStack) Listen(local netip.AddrPort) (net.PacketConn, net.Listener, error) {
+	full := tcpip.FullAddress{NIC: nicID, Addr: tcpip.AddrFrom4(local.Addr().As4()), Port: local.Port()}
+	if err := s.stack.AddProtocolAddress(nicID, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: full.Addr.WithPrefix()}, stack.AddressProperties{}); err != nil {
+		return nil, nil, fmt.Errorf("add address=%s: %s", local.Addr(), err)
+	}
+	packetConn, err := gonet.DialUDP(s.stack, &full, nil, ipv4.ProtocolNumber)
+	if err != nil {
+		return nil, nil, err
+	}
+	listener, err := gonet.ListenTCP(s.stack, full, ipv4.ProtocolNumber)
+	return packetConn, listener, err
+}
+
+// ReadPackets delivers the device's packets until it is closed.
+func (s *packetStack) ReadPackets() error {
+	for {
+		packet, err := s.link.device.ReadPacket()
+		switch {
+		case err == nil:
+			s.deliverPacket(packet)
+		case s.ctx.Err() != nil:
+			return nil //nolint:nilerr // The device is closed after ctx ends.
+		default:
+			return fmt.Errorf("read the TUN device: %w", err)
+		}
+	}
+}
+
+func (s *packetStack) deliverPacket(data []byte) {
+	protocol := ipv4.ProtocolNumber
+	if header.IPVersion(data) == header.IPv6Version {
+		protocol = ipv6.ProtocolNumber
+	}
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
+	s.link.InjectInbound(protocol, packet)
+	packet.DecRef()
+}
+
+// deviceLink is a channel.Endpoint that writes to the device instead of queueing.
+type deviceLink struct {
+	*channel.Endpoint
+	device device
+}
+
+// GSOMaxSize implements stack.GSOEndpoint.
+func (*deviceLink) GSOMaxSize() uint32 { return deviceMTU }
+
+// SupportedGSO implements stack.GSOEndpoint.
+func (l *deviceLink) SupportedGSO() stack.SupportedGSO {
+	if l.device.HasOffload() {
+		return stack.HostGSOSupported
+	}
+	return stack.GSONotSupported
+}
+
+// WritePackets implements stack.LinkEndpoint.
+func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Error) {
+	for _, packet := range packets.AsSlice() {
+		offload := packet.GSOOptions
+		if packet.Data().Size() <= int(offload.MSS) {
+			offload.Type = stack.GSONone
+		}
+		l.device.WritePacket(offload, packet.HeaderSize(), packet.AsSlices())
+	}
+	return packets.Len(), nil
+}
+
+func toAddrPort(ip tcpip.Address, port uint16) netip.AddrPort {
+	converted, _ := netip.AddrFromSlice(ip.AsSlice())
+	return netip.AddrPortFrom(converted, port)
+}

@@ -1,0 +1,129 @@
+package intercept
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/waiter"
+
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
+)
+
+// A new connection's window in either direction is windowBudget divided by the number of
+// connections, within these limits. maxWindow covers 2 ms of a gigabit LAN.
+const (
+	windowBudget = 64 << 20
+	minWindow    = 32 << 10
+	maxWindow    = 256 << 10
+)
+
+// handleConnect answers a SYN only after the host has reached its server, and refuses it
+// otherwise. A program that writes and exits therefore never reports a lost job as sent.
+func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
+	id := request.ID()
+	source, destination := toAddrPort(id.RemoteAddress, id.RemotePort), toAddrPort(id.LocalAddress, id.LocalPort)
+	route, found := s.findRoute(address.TCP, destination)
+	if !found {
+		s.logger.Debug("no service covers the destination", "client", source, "destination", destination)
+		request.Complete(true)
+		return
+	}
+	select {
+	case s.connectionSlots <- struct{}{}:
+		defer func() { <-s.connectionSlots }()
+	default:
+		s.logger.Warn("connection refused", "client", source, "connection_limit", cap(s.connectionSlots))
+		request.Complete(true)
+		return
+	}
+	outgoing, err := s.dial.DialWithTimeout(s.ctx, address.TCP, route)
+	if err != nil {
+		s.logger.Warn("dial failed", "client", source, "destination", route.Destination.String(), "error", err)
+		request.Complete(true)
+		return
+	}
+	incoming := &streamConn{}
+	endpoint, handshakeError := request.CreateEndpoint(&incoming.events)
+	request.Complete(handshakeError != nil)
+	if handshakeError != nil {
+		relay.Abort(outgoing)
+		return
+	}
+	window := int64(min(max(windowBudget/len(s.connectionSlots), minWindow), maxWindow))
+	endpoint.SocketOptions().SetSendBufferSize(window, true)
+	// The stack advertises half of its receive buffer.
+	endpoint.SocketOptions().SetReceiveBufferSize(2*window, true)
+	endpoint.SocketOptions().SetKeepAlive(true)
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(relay.KeepAlive.Idle)))
+	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(relay.KeepAlive.Interval)))
+	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, relay.KeepAlive.Count)
+	incoming.endpoint = endpoint
+	incoming.TCPConn = gonet.NewTCPConn(&incoming.events, endpoint)
+	tunnel.PipeUntilCanceled(s.ctx, incoming, outgoing, s.logger)
+}
+
+// WaitForConnections returns once every TCP connection has ended, and refuses further ones.
+func (s *packetStack) WaitForConnections() {
+	for range cap(s.connectionSlots) {
+		s.connectionSlots <- struct{}{}
+	}
+}
+
+// streamConn is a TCP connection of the stack, with the methods that relay.Pipe uses.
+type streamConn struct {
+	*gonet.TCPConn
+	endpoint tcpip.Endpoint
+	events   waiter.Queue
+	isClosed atomic.Bool
+}
+
+// Read returns io.EOF only after a FIN. The stack reports a reset to one call, and then an end of data.
+func (c *streamConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.TCPConn.Read(buffer)
+	if errors.Is(err, io.EOF) && c.isClosed.Load() {
+		err = net.ErrClosed
+	} else if errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
+		err = syscall.ECONNRESET
+	}
+	return byteCount, err
+}
+
+// WaitReadable returns when Read would not block.
+func (c *streamConn) WaitReadable() error {
+	const events = waiter.ReadableEvents | waiter.EventErr | waiter.EventHUp
+	if c.endpoint.Readiness(events) != 0 {
+		return nil
+	}
+	entry, notified := waiter.NewChannelEntry(events)
+	c.events.EventRegister(&entry)
+	defer c.events.EventUnregister(&entry)
+	if c.endpoint.Readiness(events) == 0 && !c.isClosed.Load() {
+		<-notified
+	}
+	return nil
+}
+
+// Close delivers the queued data.
+func (c *streamConn) Close() error {
+	if !c.isClosed.Swap(true) {
+		c.endpoint.Close()
+		c.events.Notify(waiter.EventHUp)
+	}
+	return nil
+}
+
+// Abort sends RST, unless the connection is already closed.
+func (c *streamConn) Abort() error {
+	if !c.isClosed.Load() {
+		c.endpoint.Abort()
+	}
+	return c.Close()
+}

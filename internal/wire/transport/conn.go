@@ -1,0 +1,245 @@
+// Package transport frames and schedules what nodes send on their TLS
+// connections. docs/transport.md describes the format and the algorithms.
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+)
+
+// maxDelayedSize bounds the background frames that wait to share a write.
+const maxDelayedSize = 8 << 10
+
+var (
+	// ErrQueueFull means that a frame was dropped. After Send the connection is still usable.
+	ErrQueueFull = errors.New("send queue is full")
+	// ErrFrameTooLarge means that a received frame exceeds Limits.MaxFrameSize.
+	ErrFrameTooLarge = errors.New("frame is too large")
+	// ErrInvalidChunk means that the peer violated the framing.
+	ErrInvalidChunk = errors.New("invalid chunk")
+)
+
+// Limits bounds a connection's memory, in bytes.
+type Limits struct {
+	// MaxFrameSize bounds the payload of a received frame.
+	MaxFrameSize int
+	// MaxQueueSize bounds each class's backlog of frames from Send. One identity
+	// gets at most two thirds of it, and one circuit a third. SendMessage has twice as much.
+	MaxQueueSize int
+}
+
+// Message is a protobuf message with generated marshaling.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+type connState uint8
+
+const (
+	stateOpen connState = iota
+	// stateClosing accepts no frame, and writes the queued ones.
+	stateClosing
+	stateClosed
+)
+
+// Conn sends and receives frames. Sending never blocks and is safe for concurrent
+// use. The hop's acknowledgments are read with the frames, so the owner must call Serve or keep calling ReadFrame.
+type Conn struct {
+	// stream carries the chunks. It is a TLS connection over socket, or socket itself.
+	stream io.ReadWriter
+	socket *socket
+	limits Limits
+	reader reader
+
+	// mutex guards the fields below. It is a leaf in every lock order.
+	mutex sync.Mutex
+	state connState
+	// output holds the chunks of the next write, which window has counted.
+	output *buffer
+	// queue is nil unless frames wait for the window.
+	queue  *scheduler
+	window window
+	// isWriting says that some goroutine is in write, and will see new frames.
+	isWriting bool
+	// batch is the last Batch that got this connection and has not been flushed.
+	batch *Batch
+	// owed is what the next write must acknowledge.
+	owed owedAcknowledgment
+	// delayTimer writes background or paced frames. It is nil until the first, and runs if isDelaying.
+	delayTimer *time.Timer
+	isDelaying bool
+}
+
+// NewConn takes ownership of conn, whose handshake is complete. A connection
+// from DialTLS or ServeTLS needs fewer system calls than another TLS connection.
+func NewConn(conn net.Conn, limits Limits) *Conn { return newConn(conn, limits, false) }
+
+// NewServedConn is NewConn for an owner that calls Serve, and never ReadFrame.
+func NewServedConn(conn net.Conn, limits Limits) *Conn { return newConn(conn, limits, true) }
+
+func newConn(conn net.Conn, limits Limits, isServed bool) *Conn {
+	created := &Conn{limits: limits, stream: conn}
+	if secured, ok := conn.(*tls.Conn); ok {
+		created.socket, _ = secured.NetConn().(*socket)
+	}
+	if created.socket == nil {
+		created.socket = &socket{Conn: conn}
+		created.stream = created.socket
+	}
+	created.window.limit = newInFlightLimit(created.socket.handshake.roundTrip)
+	created.socket.attach(created, isServed)
+	return created
+}
+
+// RemoteAddr returns the peer's address.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// LastReceived returns when the last byte arrived, on clock.ReadProcessClock.
+func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.socket.receivedAt.Load()) }
+
+// Send queues one frame whose payload is a copy of parts, concatenated. The frames
+// of one flow and class keep their order. The frame is written when batch is flushed, or
+// by another goroutine if batch is nil. ErrQueueFull means that flow is over its quota.
+func (c *Conn) Send(batch *Batch, flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, parts ...[]byte) error {
+	if frameType == frameHop || frameType > maxFrameType {
+		return fmt.Errorf("frame type is %d, expected 1 to %d", frameType, maxFrameType)
+	}
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	return c.send(batch, flow, queuedFrame{frameType: frameType, flags: flags}, size, func(payload []byte) error {
+		for _, part := range parts {
+			payload = payload[copy(payload, part):]
+		}
+		return nil
+	})
+}
+
+// SendMessage is like Send for a FrameMessage, which is never dropped unnoticed:
+// every error also closes the connection.
+func (c *Conn) SendMessage(batch *Batch, flow protocol.Flow, flags protocol.Flags, message Message) error {
+	frame := queuedFrame{frameType: protocol.FrameMessage, flags: flags, isReliable: true}
+	err := c.send(batch, flow, frame, message.SizeVT(), func(payload []byte) error {
+		_, err := message.MarshalToSizedBufferVT(payload)
+		return err
+	})
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		c.Close()
+		return fmt.Errorf("send a message to peer=%s: %w", c.RemoteAddr(), err)
+	}
+	return err
+}
+
+// send calls fill with the space for a payload of size bytes.
+func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size int, fill func(payload []byte) error) error {
+	now := clock.ReadProcessClock()
+	circuit := newCircuitKey(flow, frame.flags)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state != stateOpen {
+		return net.ErrClosed
+	}
+	c.window.limit.sharing.RecordUse(now, flow.Identity)
+	var err error
+	canDelay := false
+	isBulk := circuit.class == classData && size > maxSparseSize
+	// The order of frames matters only if some of them must wait.
+	if c.queue == nil && c.output.size()+size <= maxWriteSize && c.window.hasRoom(size, isBulk, now) {
+		err = fill(appendChunk(&c.output, chunkHeader{frameType: frame.frameType, flags: frame.flags, size: size}))
+		hasProbe := c.recordChunk(headerSize+size, now)
+		canDelay = circuit.class == classBackground && !hasProbe && c.output.size() < maxDelayedSize
+	} else {
+		if c.queue == nil {
+			c.queue = schedulers.Get().(*scheduler)
+		} else if !c.admit(circuit, frame, size) {
+			return ErrQueueFull
+		}
+		frame.queuedAt = now
+		err = fill(c.queue.enqueue(circuit, frame, size, c.window.computeInterval()))
+	}
+	switch {
+	case err != nil:
+		c.discardFrames()
+	case canDelay:
+		c.delayWrite(protocol.MaxBackgroundDelay)
+	default:
+		c.requestWrite(batch)
+	}
+	return err
+}
+
+func (c *Conn) admit(circuit nodeKey, frame queuedFrame, size int) bool {
+	if frame.isReliable {
+		return c.queue.getCost(nodeKey{class: circuit.class, level: levelClass}) < 2*c.limits.MaxQueueSize
+	}
+	return c.queue.hasQuota(circuit, size, c.limits.MaxQueueSize)
+}
+
+// DropFlow discards the frames from Send that wait in the data class of flow.
+func (c *Conn) DropFlow(flow protocol.Flow) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queue != nil {
+		c.queue.dropCircuit(newCircuitKey(flow, 0))
+		c.releaseEmptyQueue()
+	}
+}
+
+// releaseEmptyQueue requires mutex and a queue.
+func (c *Conn) releaseEmptyQueue() {
+	if c.queue.isEmpty() {
+		c.queue.root = node{}
+		c.queue.express = nil
+		schedulers.Put(c.queue)
+		c.queue = nil
+	}
+}
+
+// QueueSize returns the bytes that wait to be written.
+func (c *Conn) QueueSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queue == nil {
+		return c.output.size()
+	}
+	return c.output.size() + c.queue.root.cost
+}
+
+// CloseAfterFlush closes the connection once the queued frames are delivered,
+// or after timeout. It does not block.
+func (c *Conn) CloseAfterFlush(timeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.state == stateOpen {
+		c.state = stateClosing
+		c.requestWrite(nil)
+		time.AfterFunc(timeout, c.Close)
+	}
+}
+
+// Close drops the queued frames and makes ReadFrame fail. It is idempotent and
+// sends no TLS alert, which could block on a silent peer.
+func (c *Conn) Close() {
+	c.mutex.Lock()
+	c.discardFrames()
+	c.mutex.Unlock()
+	_ = c.socket.Close()
+}
+
+// discardFrames ends the sending side. It requires mutex.
+func (c *Conn) discardFrames() {
+	c.state = stateClosed
+	c.output = nil
+	c.queue = nil
+	c.cancelDelay()
+}

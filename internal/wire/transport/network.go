@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"context"
+	"net"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
+)
+
+// Network opens TCP connections.
+type Network interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+	Listen(address string) (net.Listener, error)
+}
+
+// TCP is the real Network. Protocols have their own heartbeats, so TCP keepalive is off.
+type TCP struct {
+	// IsDirect ignores the HTTP proxy that the environment selects.
+	IsDirect bool
+}
+
+// Dial connects to address.
+func (t TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if t.IsDirect {
+		return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	}
+	return netdial.Dial(ctx, address)
+}
+
+// Listen listens on address.
+func (TCP) Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+}
