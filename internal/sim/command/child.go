@@ -46,10 +46,10 @@ func createRole(child *process.Child) (process.Role, error) {
 		return node.NewController(child, cluster)
 	case plan.RoleAdmin:
 		return admin.New(child, cluster)
-	case scenario.Access:
-		return node.NewRouters(child, cluster, traffic.NewHosts(child, cluster), traffic.NewDevices(child, cluster)), nil
-	case scenario.Hosting:
-		return node.NewRouters(child, cluster, traffic.NewHosts(child, cluster)), nil
+	case scenario.Site:
+		return traffic.NewDevices(child, cluster), nil
+	case scenario.Host:
+		return traffic.NewHosts(child, cluster), nil
 	default:
 		return node.NewRouters(child, cluster), nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
@@ -44,8 +45,8 @@ type shardSummary struct {
 	controllers               []string
 	roleCounts                map[scenario.Role]int
 	processCount, deviceCount int
-	// serviceShare is the fraction of all connects that end at the shard's hosts.
-	serviceShare float64
+	// serviceShare is the fraction of all connects that end at the shard's hosts with no fault, and peakServiceShare after an outage.
+	serviceShare, peakServiceShare float64
 }
 
 func writeShardTable(deployment *process.Deployment, output io.Writer) error {
@@ -57,25 +58,27 @@ func writeShardTable(deployment *process.Deployment, output io.Writer) error {
 	for _, planned := range layout.Processes {
 		summaries[planned.Shard].processCount++
 	}
+	loads, peakLoads := p.EstimateLoads(func(plan.NodeID) bool { return false }), p.EstimatePeakLoads()
 	for _, node := range p.Nodes {
 		summary := &summaries[layout.NodeShards[node.ID]]
 		summary.roleCounts[node.Role]++
 		if node.Role == scenario.Controller {
 			summary.controllers = append(summary.controllers, node.Name)
 		}
-		for _, service := range node.Services {
-			summary.serviceShare += p.Services[service].Share / float64(len(p.Services[service].Hosts))
+		if node.Role == scenario.Host {
+			summary.serviceShare += loads[node.ID]
+			summary.peakServiceShare += peakLoads[node.ID]
 		}
 	}
 	for _, device := range p.Devices {
 		summaries[layout.NodeShards[device.Site]].deviceCount++
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "SHARD\tREGION\tPROCESSES\tCONTROLLERS\tTRANSIT\tHOSTING\tACCESS\tDEVICES\tSERVED")
+	fmt.Fprintln(table, "SHARD\tREGION\tPROCESSES\tCONTROLLERS\tTRANSIT\tHOSTING\tACCESS\tDEVICES\tSERVED\tPEAK\tCORES")
 	for shard, summary := range summaries {
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%.1f%%\n", shard, cmp.Or(layout.ShardRegions[shard], "-"), summary.processCount,
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%d\t%d\t%d\t%.1f%%\t%.1f%%\t%.1f\n", shard, cmp.Or(layout.ShardRegions[shard], "-"), summary.processCount,
 			cmp.Or(strings.Join(summary.controllers, ","), "-"), summary.roleCounts[scenario.Transit], summary.roleCounts[scenario.Hosting],
-			summary.roleCounts[scenario.Access], summary.deviceCount, 100*summary.serviceShare)
+			summary.roleCounts[scenario.Access], summary.deviceCount, 100*summary.serviceShare, 100*summary.peakServiceShare, layout.ShardCores[shard])
 	}
 	return table.Flush()
 }

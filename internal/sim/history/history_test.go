@@ -107,6 +107,17 @@ func TestConnectsStaySmall(t *testing.T) {
 	}
 }
 
+// The files are a run with 10 probes, 4 pushed streams and 3 faults, on one machine.
+func TestLoadOpensTheThirdVersion(t *testing.T) {
+	loaded, err := Load("testdata/v3")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(loaded.Streams) != 14 || len(loaded.Faults) != 3 || len(loaded.MachineSamples) == 0 || loaded.MachineSamples[0].Busy == 0 {
+		t.Errorf("got %d streams, %d faults and machine samples %+v", len(loaded.Streams), len(loaded.Faults), loaded.MachineSamples)
+	}
+}
+
 // The files are a run of v0.3.0, with 10 probes, 4 pushed streams and 3 faults.
 func TestLoadOpensTheSecondVersion(t *testing.T) {
 	loaded, err := Load("testdata/v2")

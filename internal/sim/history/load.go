@@ -1,13 +1,13 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -52,15 +52,15 @@ func (h *History) loadFile(path string, decoder *zstd.Decoder) error {
 	if err != nil {
 		return err
 	}
-	content, isFirstVersion := bytes.CutPrefix(content, []byte(firstFileHeader))
-	content, ok := bytes.CutPrefix(content, []byte(fileHeader))
-	if !ok && !isFirstVersion {
+	header := string(content[:min(len(content), len(fileHeader))])
+	content, isOlderVersion := content[len(header):], slices.Contains(olderFileHeaders, header)
+	if header != fileHeader && !isOlderVersion {
 		return fmt.Errorf("file does not start with %q", fileHeader)
 	}
 	h.FileCount++
 	for {
-		var block []byte
-		if block, content, ok = cutPrefixed(content); !ok {
+		block, rest, ok := cutPrefixed(content)
+		if content = rest; !ok {
 			h.Truncated = append(h.Truncated, path)
 			return nil
 		}
@@ -71,7 +71,7 @@ func (h *History) loadFile(path string, decoder *zstd.Decoder) error {
 		if len(name) == 0 {
 			return nil
 		}
-		if err := h.loadBlock(string(name), columns, isFirstVersion, decoder); err != nil {
+		if err := h.loadBlock(string(name), columns, isOlderVersion, decoder); err != nil {
 			return fmt.Errorf("block of %q: %w", name, err)
 		}
 	}

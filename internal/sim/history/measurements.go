@@ -75,3 +75,12 @@ type Residue struct {
 	Holder       Holder
 	CircuitCount int
 }
+
+// MachineSample sums the time of all of one machine's processors from Start to End.
+type MachineSample struct {
+	Start, End     time.Duration `history:"coarse,delta"`
+	Machine        string
+	ProcessorCount int
+	// Steal is the time that the hypervisor withheld.
+	Busy, Steal time.Duration `history:"coarse"`
+}

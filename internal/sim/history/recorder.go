@@ -18,11 +18,12 @@ import (
 // is its record type's name and one zstd frame for each column, each prefixed
 // by its length, and is itself prefixed by its length.
 const (
-	fileHeader = "holdfast-history/2\n"
-	// firstFileHeader marks files whose records lack the last fields.
-	firstFileHeader = "holdfast-history/1\n"
-	fileExtension   = ".history"
+	fileHeader    = "holdfast-history/3\n"
+	fileExtension = ".history"
 )
+
+// olderFileHeaders mark files whose records lack the last fields.
+var olderFileHeaders = []string{"holdfast-history/1\n", "holdfast-history/2\n"}
 
 // flushInterval bounds what is lost if the recording process itself is killed.
 // A shorter one makes blocks too small to compress.

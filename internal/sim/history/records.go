@@ -27,7 +27,7 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 type Record interface {
 	Run | Region | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
 		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident |
-		Grant | Transfer | Count | FinalState | Residue
+		Grant | Transfer | Count | FinalState | Residue | MachineSample
 }
 
 // History is the union of the records of all processes, in no particular order.
@@ -53,6 +53,7 @@ type History struct {
 	Counts              []Count
 	FinalStates         []FinalState
 	Residues            []Residue
+	MachineSamples      []MachineSample
 
 	// FileCount counts the files that were loaded.
 	FileCount int
@@ -106,10 +107,11 @@ type Controller struct {
 	Name, Region string
 }
 
-// Region is an inclusive range of the identities whose devices are in one region.
+// Region is an inclusive range of the identities whose devices are in one region and shard.
 type Region struct {
 	Name                        string
 	FirstIdentity, LastIdentity ids.Identity
+	Shard                       int
 }
 
 // FaultKind says what a Fault does.
@@ -154,6 +156,8 @@ type Fault struct {
 	// PeerControllers and PeerRouters are the other side of a cut or degradation.
 	PeerControllers []ids.Controller
 	PeerRouters     []ids.Router
+	// DataCenter is set if the target's role is data_center.
+	DataCenter bool
 }
 
 // Access is the scenario's ground truth about a dial.
@@ -195,6 +199,24 @@ type Connect struct {
 	NoController bool
 	// OpenAttempts counts the circuits that the device's SDK requested meanwhile, for this and any other stream.
 	OpenAttempts uint32
+	// DeadHostRepeatCount counts the repeats that followed an attempt during which a host of the service was down.
+	DeadHostRepeatCount uint32
+	// LookupLatency is the time that a cold connect took to connect, log in and look up its services.
+	LookupLatency time.Duration `history:"coarse"`
+	// Host and Path, ingress first, are those of the reply. They are set only if IsSlow.
+	Host ids.Identity
+	Path []ids.Router
+}
+
+// A connect that takes longer than these misses the strictest goal of the reference scenarios.
+const (
+	SlowWarmLatency = 150 * time.Millisecond
+	SlowColdLatency = 250 * time.Millisecond
+)
+
+// IsSlow reports whether the connect failed, was repeated or took long.
+func (c *Connect) IsSlow() bool {
+	return c.Code != 0 || c.RepeatCount > 0 || c.Latency > SlowColdLatency || !c.Cold && c.Latency > SlowWarmLatency
 }
 
 // Login is one login, retries included.

@@ -23,26 +23,19 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
 )
 
-// measureWindow is the time over which a transit router's frames are counted.
-const measureWindow = 600 * time.Millisecond
-
-// Load is the traffic that shares a process with routers.
-type Load interface {
-	HandleEpisode(ctx context.Context, episode timeline.Episode)
-	// SetUp is called once the process's routers are ready.
-	SetUp(ctx context.Context) error
-	RunTraffic(ctx context.Context)
-	AddTotals(totals *process.Sample)
-}
+const (
+	// measureWindow is the time over which a transit router's frames are counted.
+	measureWindow = 600 * time.Millisecond
+	// minAutoUplinkCount links make a router ready whose uplinks the controllers choose.
+	minAutoUplinkCount = 2
+)
 
 // Routers is the process.Role of a process that holds routers.
 type Routers struct {
-	child    *process.Child
-	cluster  *provision.Cluster
-	monitor  *check.OwnershipMonitor
-	machines []*routerMachine
-	// loads are set up in order.
-	loads                  []Load
+	child                  *process.Child
+	cluster                *provision.Cluster
+	monitor                *check.OwnershipMonitor
+	machines               []*routerMachine
 	connectionAttemptCount atomic.Uint64
 }
 
@@ -63,17 +56,15 @@ type routerMachine struct {
 }
 
 // NewRouters returns the role of child, whose routers are not yet started.
-func NewRouters(child *process.Child, cluster *provision.Cluster, loads ...Load) *Routers {
-	r := &Routers{child: child, cluster: cluster, monitor: check.NewOwnershipMonitor(child.Recorder), loads: loads}
+func NewRouters(child *process.Child, cluster *provision.Cluster) *Routers {
+	r := &Routers{child: child, cluster: cluster, monitor: check.NewOwnershipMonitor(child.Recorder)}
 	for _, id := range child.Process.Nodes {
-		if node := &child.Plan.Nodes[id]; node.Role.IsRouter() {
-			r.machines = append(r.machines, &routerMachine{owner: r, node: node, clock: newMachineClock(0)})
-		}
+		r.machines = append(r.machines, &routerMachine{owner: r, node: &child.Plan.Nodes[id], clock: newMachineClock(0)})
 	}
 	return r
 }
 
-// SetUp starts the routers, waits for their controllers and links, and sets up the load.
+// SetUp starts the routers, and waits for their controllers and links.
 func (r *Routers) SetUp(ctx context.Context) error {
 	err := process.RunParallel(ctx, len(r.machines), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
 		return r.machines[index].start(&timeline.Episode{})
@@ -87,40 +78,23 @@ func (r *Routers) SetUp(ctx context.Context) error {
 		}
 	}
 	r.child.Logger.Info("routers are ready", "router_count", len(r.machines))
-	for _, load := range r.loads {
-		if err := load.SetUp(ctx); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 
-// RunTraffic runs the load.
-func (r *Routers) RunTraffic(ctx context.Context) {
-	var running sync.WaitGroup
-	for _, load := range r.loads {
-		running.Go(func() { load.RunTraffic(ctx) })
-	}
-	running.Wait()
-}
+// RunTraffic does nothing, because routers only forward.
+func (r *Routers) RunTraffic(context.Context) {}
 
-// AddTotals covers the routers and their loads.
+// AddTotals counts the routers' connection attempts and circuits.
 func (r *Routers) AddTotals(totals *process.Sample) {
 	totals.Counts[history.RouterConnections] += r.connectionAttemptCount.Load()
 	for _, machine := range r.machines {
 		stats := machine.readStats()
 		totals.HeldCircuits[history.HeldByIngress] += stats.IngressCircuits
 	}
-	for _, load := range r.loads {
-		load.AddTotals(totals)
-	}
 }
 
 // HandleEpisode schedules the episode's effect on this process's routers.
 func (r *Routers) HandleEpisode(ctx context.Context, episode timeline.Episode) {
-	for _, load := range r.loads {
-		load.HandleEpisode(ctx, episode)
-	}
 	for _, machine := range r.machines {
 		switch {
 		case !episode.Includes(machine.node.ID):
@@ -215,8 +189,11 @@ func (m *routerMachine) readStats() router.Stats {
 func (m *routerMachine) checkReady(context.Context) error {
 	p, stats := m.owner.child.Plan, m.readStats()
 	expectedLinks := len(m.node.Uplinks)
-	if m.node.Role == scenario.Transit {
-		expectedLinks = p.Scenario.Topology.Routers.Transit - 1
+	switch {
+	case m.node.Role == scenario.Transit:
+		expectedLinks = len(p.Transits) - 1
+	case p.Scenario.Topology.Uplinks.IsAuto:
+		expectedLinks = min(len(p.Transits), minAutoUplinkCount)
 	}
 	if stats.ControllersReady < len(p.Controllers) || stats.LinksUp < expectedLinks {
 		return fmt.Errorf("%d of %d controllers are ready and %d of %d links are up", stats.ControllersReady, len(p.Controllers), stats.LinksUp, expectedLinks)

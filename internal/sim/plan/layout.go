@@ -4,19 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
 
 const (
-	// targetDescriptors leaves room below maxDescriptors for reconnections.
-	targetDescriptors = 13_000
-	maxDescriptors    = 19_000
-	// targetConnectRate bounds the connects per second that one process serves,
-	// which keeps its heap and so its collection cycles short.
-	targetConnectRate = 1500
+	// maxAutoUplinkCount is the number of uplinks that is planned for where the controllers choose them.
+	maxAutoUplinkCount = 6
+	// ControllerCores is a controller's size in the reference deployment.
+	ControllerCores = 8
+	// coreHeadroom keeps a machine half idle, because a fault briefly multiplies its load.
+	coreHeadroom = 2
 )
 
 // LayoutOptions says how to spread a plan over machines.
@@ -28,17 +27,6 @@ type LayoutOptions struct {
 	ByRegion bool
 }
 
-// Process is one operating-system process of a run.
-type Process struct {
-	Name  string
-	Shard int
-	// Role is Controller, Transit, Hosting, Access or RoleAdmin. Roles never
-	// share a process, so that collecting the devices' large heap delays no
-	// transit router.
-	Role  scenario.Role
-	Nodes []NodeID
-}
-
 // Layout assigns every node to a process and every process to a shard.
 type Layout struct {
 	Processes []Process
@@ -46,16 +34,17 @@ type Layout struct {
 	ShardRegions []string
 	// NodeShards is indexed by NodeID.
 	NodeShards []int
+	// ShardCores has the processors that each shard needs for its peak load.
+	ShardCores []float64
 }
 
-// rack is the unit of placement.
+// rack is the unit of placement on shards.
 type rack struct {
 	role   scenario.Role
 	region int
 	nodes  []NodeID
-	// load is the rack's expected fraction of the connects that pass its role.
-	load, cost             float64
-	descriptors, linkCount int
+	// load is the rack's greatest fraction of the connects that pass its role.
+	load, cost, linkCount float64
 }
 
 // roleCosts are the roles' shares of the machines. They follow the processor time
@@ -63,17 +52,21 @@ type rack struct {
 // for transit routers, which inherit the load of those that fail.
 var roleCosts = map[scenario.Role]float64{scenario.Access: 0.29, scenario.Hosting: 0.16, scenario.Transit: 0.55}
 
+// connectCPUSeconds is the processor time of one connect in a rack of each role,
+// devices and hosts included, as measured at full scale (journal/full-scale.md).
+var connectCPUSeconds = map[scenario.Role]float64{scenario.Access: 0.0035, scenario.Hosting: 0.0015, scenario.Transit: 0.001}
+
 // heartbeatShare is the part of a role's cost that depends on its links and not on its traffic.
 const heartbeatShare = 0.25
 
 // assignCosts sets each rack's expected fraction of the whole run's cost.
 func assignCosts(racks []*rack) {
-	roleLinks := map[scenario.Role]int{}
+	roleLinks := map[scenario.Role]float64{}
 	for _, rack := range racks {
 		roleLinks[rack.role] += rack.linkCount
 	}
 	for _, rack := range racks {
-		linkShare := float64(rack.linkCount) / float64(max(1, roleLinks[rack.role]))
+		linkShare := rack.linkCount / max(1, roleLinks[rack.role])
 		rack.cost = roleCosts[rack.role] * ((1-heartbeatShare)*rack.load + heartbeatShare*linkShare)
 	}
 }
@@ -81,7 +74,13 @@ func assignCosts(racks []*rack) {
 // BuildLayout places the plan's nodes.
 func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
 	layout := &Layout{ShardRegions: make([]string, max(0, options.ShardCount)), NodeShards: make([]int, len(p.Nodes))}
-	racks := p.collectRacks()
+	loads := p.EstimatePeakLoads()
+	descriptors, linkCounts := p.estimateDescriptors()
+	sizes, err := p.computeSizes(loads, descriptors)
+	if err != nil {
+		return nil, err
+	}
+	racks := p.collectRacks(loads, linkCounts)
 	regionShards, err := p.divideShards(layout, racks, options)
 	if err != nil {
 		return nil, err
@@ -91,12 +90,10 @@ func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
 		roleShards[region] = divideByRole(shards, racks, func(rack *rack) bool { return !options.ByRegion || rack.region == region })
 	}
 	slices.SortStableFunc(racks, func(a, b *rack) int { return cmp.Compare(b.cost, a.cost) })
-	shardRacks, shardCosts := make([][]*rack, options.ShardCount), make([]float64, options.ShardCount)
+	shardNodes, shardCosts := make([][]NodeID, options.ShardCount), make([]float64, options.ShardCount)
+	layout.ShardCores = make([]float64, options.ShardCount)
+	connectRate := p.estimateConnectRate()
 	for _, rack := range racks {
-		if rack.descriptors > maxDescriptors {
-			return nil, fmt.Errorf("%s needs %d file descriptors in one process, over the limit of %d: lower the scale or the skew, or add routers",
-				p.Nodes[rack.nodes[0]].Name, rack.descriptors, maxDescriptors)
-		}
 		shards := regionShards[rack.region]
 		if dedicated := roleShards[rack.region][rack.role]; len(dedicated) > 0 {
 			shards = dedicated
@@ -108,12 +105,14 @@ func (p *Plan) BuildLayout(options LayoutOptions) (*Layout, error) {
 				shard = int(rack.nodes[0])
 				layout.ShardRegions[shard] = p.RegionName(rack.nodes[0])
 			}
+			layout.ShardCores[shard] += ControllerCores * min(1, p.Scale)
 		}
-		shardRacks[shard] = append(shardRacks[shard], rack)
+		shardNodes[shard] = append(shardNodes[shard], rack.nodes...)
+		layout.ShardCores[shard] += coreHeadroom * rack.load * connectRate * connectCPUSeconds[rack.role]
 		shardCosts[shard] += rack.cost
 	}
-	for shard, racks := range shardRacks {
-		p.addProcesses(layout, shard, racks)
+	for shard, nodes := range shardNodes {
+		p.addProcesses(layout, shard, nodes, sizes)
 	}
 	return layout, nil
 }
@@ -172,7 +171,7 @@ func divideByRole(shards []int, racks []*rack, usesShards func(*rack) bool) map[
 	return roleShards
 }
 
-func (p *Plan) collectRacks() []*rack {
+func (p *Plan) collectRacks(loads, linkCounts []float64) []*rack {
 	racks := make([]*rack, p.rackCount)
 	for _, node := range p.Nodes {
 		if racks[node.Rack] == nil {
@@ -180,91 +179,11 @@ func (p *Plan) collectRacks() []*rack {
 		}
 		current := racks[node.Rack]
 		current.nodes = append(current.nodes, node.ID)
-		switch {
-		case node.Role == scenario.Host:
-			current.descriptors += 2 * len(node.Routers)
-			for _, service := range node.Services {
-				current.load += p.Services[service].Share / float64(len(p.Services[service].Hosts))
-			}
-		case node.Role == scenario.Transit:
-			current.descriptors += 1 + len(p.Controllers) + p.Scenario.Topology.Routers.Transit
-		case node.Role.IsRouter():
-			current.descriptors += 1 + len(p.Controllers) + len(node.Uplinks)
-		}
-	}
-	for index := range p.Devices {
-		current := racks[p.Nodes[p.Devices[index].Site].Rack]
-		current.descriptors += 2
-		current.load += 1 / float64(len(p.Devices))
-	}
-	for _, router := range p.Routers {
-		node := &p.Nodes[router]
-		for _, uplink := range node.Uplinks {
-			transit := racks[p.Nodes[uplink].Rack]
-			transit.descriptors++
-			transit.linkCount++
-			racks[node.Rack].linkCount++
-			transit.load += racks[node.Rack].load / float64(len(node.Uplinks)*2*p.countRouters(racks[node.Rack]))
+		if node.Role.IsRouter() {
+			current.load += loads[node.ID]
+			current.linkCount += linkCounts[node.ID]
 		}
 	}
 	assignCosts(racks)
 	return racks
-}
-
-func (p *Plan) countRouters(rack *rack) (count int) {
-	for _, node := range rack.nodes {
-		if p.Nodes[node].Role.IsRouter() {
-			count++
-		}
-	}
-	return count
-}
-
-// addProcesses packs one shard's racks, which are in order of falling cost.
-func (p *Plan) addProcesses(layout *Layout, shard int, racks []*rack) {
-	byRole := map[scenario.Role][]*rack{}
-	for _, rack := range racks {
-		byRole[rack.role] = append(byRole[rack.role], rack)
-		for _, node := range rack.nodes {
-			layout.NodeShards[node] = shard
-		}
-	}
-	for _, role := range slices.Sorted(maps.Keys(byRole)) {
-		for index, nodes := range p.packRacks(byRole[role]) {
-			name := fmt.Sprintf("%s-%d.%d", role, shard, index)
-			if role == scenario.Controller || role == RoleAdmin {
-				name = p.Nodes[nodes[0]].Name
-			}
-			layout.Processes = append(layout.Processes, Process{Name: name, Shard: shard, Role: role, Nodes: nodes})
-		}
-	}
-}
-
-// packRacks divides racks of one role among enough processes.
-func (p *Plan) packRacks(racks []*rack) [][]NodeID {
-	connectRate := 0.0
-	for index := range p.Scenario.Traffic.Connects {
-		stream, population := &p.Scenario.Traffic.Connects[index], &p.Scenario.Population
-		connectRate += stream.PeakRate()
-		if stream.Period > 0 {
-			connectRate += float64(population.Identities) * population.Groups[population.FindGroup(stream.Group)].Share / stream.Period.Seconds()
-		}
-	}
-	sizes := mapWeights(racks, func(rack *rack) float64 {
-		return max(float64(rack.descriptors)/targetDescriptors, rack.load*connectRate/targetConnectRate)
-	})
-	count := min(len(racks), max(1, int(math.Ceil(NewDistribution(sizes).Total()))))
-	if racks[0].role == scenario.Controller {
-		count = len(racks)
-	}
-	bins, fill := make([][]NodeID, count), make([]float64, count)
-	for index, rack := range racks {
-		bin := index
-		if index >= count {
-			bin = slices.Index(fill, slices.Min(fill))
-		}
-		bins[bin] = append(bins[bin], rack.nodes...)
-		fill[bin] += sizes[index]
-	}
-	return bins
 }

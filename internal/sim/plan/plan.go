@@ -31,11 +31,11 @@ type Node struct {
 	Region int
 	// ObjectID is the controller's, router's or host identity's ID in the cluster.
 	ObjectID uint32
-	// Uplinks are an access or hosting router's transit routers.
+	// Uplinks are an access or hosting router's transit routers, or nil if the controllers choose them.
 	Uplinks []NodeID
 	// Routers are those that a host or a site's devices connect to.
 	Routers []NodeID
-	// Rack is equal for nodes that share a process and have no delay between
+	// Rack is equal for nodes that share a machine and have no delay between
 	// them: a site with its access routers, or hosting routers with their hosts.
 	Rack int
 	// Services are the indexes of the services that a host binds, or that are hosted at a site.
@@ -53,6 +53,7 @@ type Plan struct {
 	Nodes       []Node
 	Controllers []NodeID
 	Routers     []NodeID
+	Transits    []NodeID
 	Hosts       []NodeID
 	Sites       []NodeID
 	Admin       NodeID
@@ -126,6 +127,36 @@ func (p *Plan) MaxRoundTrip() (longest time.Duration) {
 		longest = max(longest, slices.Max(roundTrips))
 	}
 	return longest + p.Scenario.Topology.DeviceRoundTrip
+}
+
+// ListPossibleUplinks returns the transit routers that an access or hosting router may link to.
+func (p *Plan) ListPossibleUplinks(router NodeID) []NodeID {
+	if p.Scenario.Topology.Uplinks.IsAuto && p.Nodes[router].Role != scenario.Transit {
+		return p.Transits
+	}
+	return p.Nodes[router].Uplinks
+}
+
+// MatchesTarget reports whether a node passes target's filters by role, name and region.
+func (p *Plan) MatchesTarget(target *scenario.Target, id NodeID) bool {
+	node := &p.Nodes[id]
+	return p.hasRole(node, target.Role) &&
+		(len(target.Names) == 0 || slices.Contains(target.Names, node.Name)) &&
+		(len(target.Regions) == 0 || slices.Contains(target.Regions, p.RegionName(id)))
+}
+
+func (p *Plan) hasRole(node *Node, role scenario.Role) bool {
+	switch role {
+	case scenario.AnyRouter:
+		return node.Role.IsRouter()
+	case scenario.DataCenter:
+		if node.Role == scenario.Host {
+			// A site's own host is not in the data center.
+			node = &p.Nodes[node.Routers[0]]
+		}
+		return node.Role == scenario.Controller || node.Role == scenario.Transit || node.Role == scenario.Hosting
+	}
+	return role == "" || role == node.Role
 }
 
 // FindHost returns the node of a host's identity.

@@ -13,7 +13,12 @@ import (
 
 func buildReference(t *testing.T, scale float64, seed uint64) *plan.Plan {
 	t.Helper()
-	content, err := os.ReadFile("../../../scenarios/region-fire.yaml")
+	return buildScenario(t, "region-fire", scale, seed)
+}
+
+func buildScenario(t *testing.T, name string, scale float64, seed uint64) *plan.Plan {
+	t.Helper()
+	content, err := os.ReadFile("../../../scenarios/" + name + ".yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,6 +63,8 @@ func TestReferenceSizes(t *testing.T) {
 		{"devices", memberCount, 300_000},
 		{"services", len(full.Services), 5000},
 		{"terminators", terminatorCount, 10_000},
+		{"common services at scale 0.02", buildReference(t, 0.02, 1).CommonServiceCount, 50},
+		{"common services among 50", small.CommonServiceCount, 48},
 		{"controllers at a small scale", len(small.Controllers), 5},
 		{"west transit routers at a small scale", countNodes(small, scenario.Transit, "west"), 4},
 		{"west hosting routers at a small scale", countNodes(small, scenario.Hosting, "west"), 4},
@@ -117,6 +124,9 @@ func TestLayoutPlacesEveryNodeOnce(t *testing.T) {
 			descriptorCount := 0
 			for _, node := range process.Nodes {
 				placements[node]++
+				if planned := p.Nodes[node]; planned.Role != process.Role || planned.Region != process.Region {
+					t.Fatalf("process %s holds %s", process.Name, planned.Name)
+				}
 				descriptorCount += descriptors[node]
 				if region := layout.ShardRegions[process.Shard]; options.ByRegion && region != p.RegionName(node) {
 					t.Fatalf("%s is on a shard of region %q", p.Nodes[node].Name, region)
@@ -155,6 +165,37 @@ func TestEnoughShardsSeparateTheRoles(t *testing.T) {
 	}
 	if len(shardRoles) != 65 {
 		t.Errorf("%d shards have routers, expected 65", len(shardRoles))
+	}
+}
+
+func TestDataCenterFireKeepsEveryServiceAndSizesForTheSurvivors(t *testing.T) {
+	for _, scale := range []float64{0.07, 1} {
+		p := buildScenario(t, "data-center-fire", scale, 3)
+		target := &p.Scenario.Faults[0].Target
+		for _, node := range p.Nodes {
+			expected := p.RegionName(node.ID) == "east" && node.Role != scenario.Access && node.Role != scenario.Site
+			if p.MatchesTarget(target, node.ID) != expected {
+				t.Fatalf("scale=%v: the fire includes %s = %t, expected %t", scale, node.Name, !expected, expected)
+			}
+		}
+		for index, service := range p.Services {
+			var regions []string
+			for _, host := range service.Hosts {
+				regions = append(regions, p.RegionName(host))
+			}
+			slices.Sort(regions)
+			if isRare := index >= len(p.Services)*4/5; isRare && (len(regions) != 1 || regions[0] == "east") ||
+				!isRare && !slices.Equal(regions, []string{"central", "east", "west"}) {
+				t.Fatalf("scale=%v: %s has hosts in %v", scale, service.Name, regions)
+			}
+		}
+		loads, peaks := p.EstimateLoads(func(plan.NodeID) bool { return false }), p.EstimatePeakLoads()
+		for _, host := range p.Services[0].Hosts {
+			growth := peaks[host] / loads[host]
+			if isCentral := p.RegionName(host) == "central"; isCentral && growth < 3 || !isCentral && growth != 1 {
+				t.Errorf("scale=%v: the load of the first service's host in %s grows %.1f times", scale, p.RegionName(host), growth)
+			}
+		}
 	}
 }
 

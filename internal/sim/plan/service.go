@@ -43,6 +43,8 @@ func (p *Plan) buildServices(hostingRacks [][]NodeID) error {
 			return fmt.Errorf("service class %s: no permitted region has routers_per_host=%d hosting routers", class.Name, class.RoutersPerHost)
 		}
 		hostCount := min(max(hostCounts[classIndex], class.HostsPerService), class.Count*class.HostsPerService)
+		// Each service then gets consecutive hosts, which are in different regions.
+		hostCount -= hostCount % class.HostsPerService
 		p.addServiceClass(class, p.addHosts(hostCount, class.RoutersPerHost, racks))
 	}
 	weights := computeZipfWeights(len(p.Services), p.Scenario.Traffic.ServiceSkew)
@@ -53,10 +55,20 @@ func (p *Plan) buildServices(hostingRacks [][]NodeID) error {
 	return nil
 }
 
+// addHosts takes the regions of racks in turn, and the racks of each region in turn.
 func (p *Plan) addHosts(count, routersPerHost int, racks [][]NodeID) []NodeID {
+	var regionRacks [][][]NodeID
+	for _, rack := range racks {
+		region := slices.IndexFunc(regionRacks, func(other [][]NodeID) bool { return p.Nodes[other[0][0]].Region == p.Nodes[rack[0]].Region })
+		if region < 0 {
+			region, regionRacks = len(regionRacks), append(regionRacks, nil)
+		}
+		regionRacks[region] = append(regionRacks[region], rack)
+	}
 	first := len(p.Hosts)
 	for index := first; index < first+count; index++ {
-		rack := racks[index%len(racks)]
+		choices := regionRacks[index%len(regionRacks)]
+		rack := choices[index/len(regionRacks)%len(choices)]
 		node := Node{
 			Name: fmt.Sprintf("host-%d", index+1), Role: scenario.Host, ObjectID: uint32(firstObjectID + index),
 			Region: p.Nodes[rack[0]].Region, Rack: p.Nodes[rack[0]].Rack,

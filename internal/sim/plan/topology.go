@@ -9,8 +9,7 @@ import (
 )
 
 // buildTopology adds the controllers, routers and sites, and returns the
-// hosting routers of each rack. Consecutive racks are in different regions, so
-// that the hosts of one service are too.
+// hosting routers of each rack. Consecutive racks are in different regions.
 func (p *Plan) buildTopology() (hostingRacks [][]NodeID) {
 	topology := &p.Scenario.Topology
 	for regionIndex, region := range topology.Regions {
@@ -36,6 +35,7 @@ func (p *Plan) buildTopology() (hostingRacks [][]NodeID) {
 	regionRacks := make([][][]NodeID, len(topology.Regions))
 	for region := range topology.Regions {
 		transits := slices.Concat(p.addRouters(scenario.Transit, region, transitCounts[region], 1, nil)...)
+		p.Transits = append(p.Transits, transits...)
 		regionRacks[region] = p.addRouters(scenario.Hosting, region, hostingCounts[region], 2, transits)
 		accessRacks = append(accessRacks, p.addRouters(scenario.Access, region, accessCounts[region], topology.RoutersPerSite, transits)...)
 	}
@@ -70,7 +70,7 @@ func (p *Plan) addRouters(role scenario.Role, region, count, rackSize int, trans
 			Name: fmt.Sprintf("%s-%s-%d", role, p.Scenario.Topology.Regions[region].Name, index+1),
 			Role: role, Region: region, ObjectID: uint32(firstObjectID + len(p.Routers)), Rack: p.rackCount - 1,
 		}
-		for _, choice := range random.Perm(len(transits))[:min(len(transits), p.Scenario.Topology.Uplinks)] {
+		for _, choice := range random.Perm(len(transits))[:min(len(transits), p.Scenario.Topology.Uplinks.Count)] {
 			node.Uplinks = append(node.Uplinks, transits[choice])
 		}
 		id := p.addNode(node)

@@ -11,7 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
 
-// Spec is the input of a run. Except for the directories and the diagnostic
+// Spec is the input of a run. Except for the directories, the pinning and the diagnostic
 // settings, it is equal on all shards.
 type Spec struct {
 	// Scenario is the content of the scenario file.
@@ -40,6 +40,9 @@ type Spec struct {
 	LatestStart time.Time
 	// StartWhenReady starts the run as soon as set-up finishes. It needs a single shard.
 	StartWhenReady bool
+
+	// PinnedCounts has the number of processors that a ROLE has to itself in each region, or a ROLE/REGION in one.
+	PinnedCounts map[string]int
 
 	OutputDirectory string
 	// DataDirectory holds the data directories of controllers and routers.

@@ -51,6 +51,8 @@ type Latency struct {
 	Ineligible int `json:"ineligible"`
 	// SimulatorRetries counts the repeats after OUTCOME_UNKNOWN that the simulator added to the SDK's own, for eligible connects.
 	SimulatorRetries int `json:"simulator_retries"`
+	// DeadHostRetries counts those of SimulatorRetries whose service had a dead host.
+	DeadHostRetries int `json:"dead_host_retries"`
 	// OpenAttempts sums the circuits that SDKs requested during eligible connects.
 	OpenAttempts int `json:"open_attempts"`
 	// MaxConnectionAttempts is the most TCP connections that a device started during one connect.
@@ -88,6 +90,7 @@ func measureWindow(recorded *history.History, start, end time.Duration) Window {
 				samples = append(samples, getLatency(connect))
 				result.OpenAttempts += int(connect.OpenAttempts)
 				result.SimulatorRetries += int(connect.RepeatCount)
+				result.DeadHostRetries += int(connect.DeadHostRepeatCount)
 				result.MaxConnectionAttempts = max(result.MaxConnectionAttempts, int(connect.ConnectionAttempts))
 			}
 		}

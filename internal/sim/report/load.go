@@ -24,9 +24,12 @@ type Load struct {
 	ConnectionAttemptsPerConnect *float64 `json:"connection_attempts_per_connect"`
 	SocketWritesPerConnect       *float64 `json:"socket_writes_per_connect"`
 	CPUMsPerConnect              *float64 `json:"cpu_ms_per_connect"`
-	// Cores is the mean CPU use of each role's processes. Devices count as access, and hosts as their routers do.
+	// Cores is the mean CPU use of each role's processes.
 	Cores      map[string]float64 `json:"cores"`
 	TotalCores float64            `json:"total_cores"`
+	// StealCores sums the steal time of Machines.
+	StealCores float64   `json:"steal_cores"`
+	Machines   []Machine `json:"machines"`
 	// TransferMbit is the goodput of all transfers, in Mbit/s.
 	TransferMbit float64 `json:"transfer_mbit_per_second"`
 }
@@ -45,6 +48,10 @@ func measureLoad(recorded *history.History, start, end time.Duration) Load {
 	}
 	for _, role := range slices.Sorted(maps.Keys(load.Cores)) {
 		load.TotalCores += load.Cores[role]
+	}
+	load.Machines = measureMachines(recorded.MachineSamples, start, end)
+	for _, machine := range load.Machines {
+		load.StealCores += machine.StealCores
 	}
 	seconds := (end - start).Seconds()
 	load.TransferMbit = 8 * float64(load.Counts[history.TransferredBytes]) / seconds / 1e6

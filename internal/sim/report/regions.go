@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
@@ -20,13 +21,15 @@ type regionGroup struct {
 
 type regionSamples map[regionGroup][]time.Duration
 
-func findRegion(regions []history.Region, connect history.Connect) string {
-	for _, region := range regions {
-		if region.FirstIdentity <= connect.Identity && connect.Identity <= region.LastIdentity {
-			return region.Name
-		}
+// findRegion needs regions in order of identity, as one process records them.
+func findRegion(regions []history.Region, connect history.Connect) history.Region {
+	index, _ := slices.BinarySearchFunc(regions, connect.Identity, func(region history.Region, identity ids.Identity) int {
+		return cmp.Compare(region.LastIdentity, identity)
+	})
+	if index == len(regions) || connect.Identity < regions[index].FirstIdentity {
+		return history.Region{Name: "unknown"}
 	}
-	return "unknown"
+	return regions[index]
 }
 
 // formatRegionTable returns the time to first byte by the client's region, for
@@ -37,7 +40,7 @@ func formatRegionTable(recorded *history.History) ([]byte, error) {
 		if !isMeasured(connect) || connect.Start < 0 {
 			continue
 		}
-		group := regionGroup{int(connect.Start / time.Second), findRegion(recorded.Regions, connect), "warm"}
+		group := regionGroup{int(connect.Start / time.Second), findRegion(recorded.Regions, connect).Name, "warm"}
 		if connect.Cold {
 			group.kind = "cold"
 		}

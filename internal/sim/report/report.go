@@ -55,6 +55,8 @@ type Report struct {
 	FailedConnects    []FailedConnects  `json:"failed_connects"`
 	WithoutController WithoutController `json:"without_controller"`
 	Transfers         Transfers         `json:"transfers"`
+	// SlowConnects counts, for each window, the eligible connects that failed, were repeated or took long.
+	SlowConnects map[string]map[SlowCause]int `json:"slow_connects"`
 
 	analysis *check.Analysis
 }
@@ -71,10 +73,11 @@ func Build(recorded *history.History) *Report {
 		Survivor: measureSurvivor(analysis), Recovery: measureRecovery(analysis), analysis: analysis,
 		Loads: map[string]Load{}, TotalLoad: measureLoad(recorded, 0, run.Duration),
 		TicketCache: !run.IsTicketCacheOff, DataGaps: measureDataGaps(analysis), FailedConnects: groupFailedConnects(analysis),
-		WithoutController: measureWithoutController(recorded), Transfers: countTransfers(recorded),
+		WithoutController: measureWithoutController(recorded), Transfers: countTransfers(recorded), SlowConnects: map[string]map[SlowCause]int{},
 	}
 	for _, window := range run.Windows {
 		result.Windows[window.Name] = measureWindow(recorded, window.Start, window.End)
+		result.SlowConnects[window.Name] = countSlowCauses(recorded, window)
 		result.Loads[window.Name] = measureLoad(recorded, window.Start, window.End)
 	}
 	if len(result.Takeovers) > 0 {
@@ -138,13 +141,17 @@ func (r *Report) findFailures() {
 // check ran. A missed target does not fail a run.
 func (r *Report) Passed() bool { return !r.Void && len(r.Failures) == 0 }
 
-// Save writes report.json, report.html, latency.svg and latency.txt to directory.
+// Save writes report.json, report.html, latency.svg, latency.txt and slow.txt to directory.
 func (r *Report) Save(directory string) error {
 	encoded, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
 	}
 	table, err := formatRegionTable(r.analysis.History)
+	if err != nil {
+		return err
+	}
+	slowTable, err := formatSlowTable(r.analysis.History)
 	if err != nil {
 		return err
 	}
@@ -159,7 +166,7 @@ func (r *Report) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	for name, content := range map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes(), "latency.txt": table} {
+	for name, content := range map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page.Bytes(), "latency.svg": plot.Bytes(), "latency.txt": table, "slow.txt": slowTable} {
 		if err := os.WriteFile(filepath.Join(directory, name), content, 0o644); err != nil {
 			return err
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"encoding/xml"
 	"fmt"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,13 +45,35 @@ func newHistory() *history.History {
 	return h
 }
 
+func TestDataCenterLossFigures(t *testing.T) {
+	recorded := newHistory()
+	recorded.Faults[0].DataCenter = true
+	recorded.Connects[0].RepeatCount, recorded.Connects[0].DeadHostRepeatCount = 2, 2
+	recorded.Connects[1].RepeatCount = 1
+	recorded.Connects[999].Lag = 900 * time.Millisecond
+	recorded.MachineSamples = []history.MachineSample{{Start: 40 * time.Second, End: 42 * time.Second, Machine: "m", ProcessorCount: 4, Steal: 3 * time.Second}}
+	result := Build(recorded)
+	expected := "after_fire warm p99.9 999 ms, 0 failed and 3 repeated of 1000; after_fire from 3 s warm p99.9 1000 ms, 0 failed and 0 repeated of 950; " +
+		"in all 0 failed and 3 repeated, 2 for dead hosts"
+	if target := result.Targets[len(result.Targets)-1]; target.Status != "missed" || !strings.HasPrefix(target.Figure, expected) {
+		t.Errorf("%s = %s: %q, expected a miss with %q", target.Name, target.Status, target.Figure, expected)
+	}
+	expectedCauses := map[SlowCause]int{causeDeadHostRepeat: 1, causeOtherRepeat: 1, causeGeneratorLag: 1, causeOther: 849}
+	if causes := result.SlowConnects[headlineWindow]; !maps.Equal(causes, expectedCauses) {
+		t.Errorf("slow connects = %v, expected %v", causes, expectedCauses)
+	}
+	if load := result.Loads[headlineWindow]; math.Abs(load.StealCores-0.05) > 1e-9 || load.Machines[0].PeakStealCores != 1.5 {
+		t.Errorf("machines = %+v, expected 0.05 cores of steal time with a peak of 1.5", load.Machines)
+	}
+}
+
 func TestFiguresAndTargets(t *testing.T) {
 	result := Build(newHistory())
 	expected := map[string]string{
 		"T1": "missed: after_fire warm p99.9 999 ms, 0 failed and 0 repeated of 1000",
 		"T2": "met: worst window with 1: 100.000%",
 		"T3": "met: 1000 circuits 2000 ms after the fault, 100 ms after detection",
-		"T4": "not_run: ", "T5": "not_run: ", "T8": "not_run: ", "T18": "not_run: ", "T19": "not_run: ", "T20": "not_run: ",
+		"T4": "not_run: ", "T5": "not_run: ", "T8": "not_run: ", "T18": "not_run: ", "T19": "not_run: ", "T20": "not_run: ", "T22": "not_run: ",
 		"T6": "met: slowest of 1: 300 ms",
 		"T7": "met: 1 MiB with 1000 circuits",
 	}
@@ -173,7 +197,7 @@ func TestDataPlaneFigures(t *testing.T) {
 		"T4":  "met: silent ingress, host sends: p99 500 ms over 1 streams; 0 lost",
 		"T18": "missed: silent egress, idle_host sends: p99 301 ms over 1 streams",
 		"T19": "missed: 1 of 100 failed, all served for 3.0 s",
-		"T20": "missed: 1.50 (access 1.50) cores, or 150 at scale 1",
+		"T20": "missed: 1.50 cores, or 150 at scale 1",
 	}
 	for _, target := range result.Targets {
 		if actual := target.Status + ": " + target.Figure; expected[target.Name] != "" && actual != expected[target.Name] {

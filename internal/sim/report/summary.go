@@ -127,13 +127,13 @@ func (r *Report) ListWindows() (windows []NamedWindow) {
 	return append(windows, NamedWindow{"whole run", r.Total, r.TotalLoad})
 }
 
-// DescribeCores returns the total and each role's part.
+// DescribeCores returns the total, each role's part and the steal time.
 func (l Load) DescribeCores() string {
 	var parts []string
 	for _, role := range slices.Sorted(maps.Keys(l.Cores)) {
 		parts = append(parts, fmt.Sprintf("%s %.2f", role, l.Cores[role]))
 	}
-	return fmt.Sprintf("%.2f (%s)", l.TotalCores, strings.Join(parts, ", "))
+	return fmt.Sprintf("%.2f (%s), steal %.2f", l.TotalCores, strings.Join(parts, ", "), l.StealCores)
 }
 
 func formatRatio(ratio *float64) string {

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,12 +15,15 @@ const (
 	quietWindow       = "before_fire"
 	headlineWindow    = "after_fire"
 
-	maxCores                 = 102
+	// maxCores is for routers, hosts and controllers at scale 1.
+	maxCores = 28
+	// maxDeadHostRetries is for a data center's loss at scale 1.
+	maxDeadHostRetries       = 5000
 	minTimeWithoutController = 5 * time.Minute
 )
 
 var referenceGoals = []history.LatencyGoal{
-	{Window: headlineWindow, Warm: 150 * time.Millisecond, Cold: 250 * time.Millisecond},
+	{Window: headlineWindow, Warm: history.SlowWarmLatency, Cold: history.SlowColdLatency},
 	{Window: "one_survivor", Warm: 175 * time.Millisecond, Cold: 300 * time.Millisecond},
 	{Window: "after_return", Warm: 175 * time.Millisecond, Cold: 300 * time.Millisecond},
 }
@@ -64,13 +68,15 @@ func (r *Report) compareTargets() []Target {
 		{"T2", "Eligible connects served with 2 survivors, and with 1", "100% in every 10 s window", r.compareThroughput},
 		{"T3", "Takeover of all orphaned circuits", "≤ 3 s after the fault", r.compareTakeovers},
 		{"T4", "Data gap when a router dies, whichever end sends", "p99 ≤ 250 ms, and ≤ 600 ms for an ingress; no stream lost", r.compareDataGaps},
-		{"T5", "Hosting router's start to first reply, without quorum", "p99 ≤ 500 ms", r.compareRouterRestarts},
+		{"T5", "Hosting router's start to first reply, without quorum", "p99 ≤ 300 ms", r.compareRouterRestarts},
 		{"T6", "Write or linearizable read without quorum", "always under 1 s", r.compareRefusals},
 		{"T7", "Peak RSS of the lone survivor", "≤ 2 GiB", r.compareMemory},
 		{"T8", "Forced recovery to first write and login", "≤ 2 s, no stream lost", r.compareRecovery},
 		{"T18", "A host's first message on an idle stream after a router died", "p99 ≤ 300 ms, and ≤ 1 s after an ingress's reset", r.compareIdlePushes},
 		{"T19", "Warm connects while no controller is reachable", "all succeed, for 5 minutes or more", r.compareWithoutController},
-		{"T20", "CPU of all nodes in " + quietWindow, "≤ 102 cores at scale 1, and the aim is half", r.compareCPU},
+		{"T20", "CPU of routers, hosts and controllers in " + quietWindow, "≤ 28 cores at scale 1", r.compareCPU},
+		{"T22", "Time to first byte when a data center is lost", "p99.9 warm / cold: 400ms / 600ms in " + headlineWindow + ", and as T1 from 3 s after the loss; " +
+			"none failed; at most 5,000 repeated, all for dead hosts; no stream lost, and gap p99 ≤ 600 ms", r.compareDataCenterLoss},
 	} {
 		var result comparison
 		definition.compare(&result)
@@ -107,17 +113,65 @@ func (r *Report) describeLatencyGoals() string {
 	return strings.Join(parts, ", ")
 }
 
-func (r *Report) compareLatency(c *comparison) {
+func (c *comparison) addLatencies(window Window, goal history.LatencyGoal, allowsRetries bool) {
 	add := func(name string, latency Latency, goal time.Duration) {
 		if latency.Count > 0 && goal > 0 {
-			c.add(latency.Failed == 0 && latency.SimulatorRetries == 0 && isWithin(latency.P999Ms, toMilliseconds(goal)), "%s p99.9 %s, %d failed and %d repeated of %d",
+			c.add(latency.Failed == 0 && (allowsRetries || latency.SimulatorRetries == 0) && isWithin(latency.P999Ms, toMilliseconds(goal)), "%s p99.9 %s, %d failed and %d repeated of %d",
 				name, formatFigure(latency.P999Ms), latency.Failed, latency.SimulatorRetries, latency.Count)
 		}
 	}
-	for _, goal := range r.listLatencyGoals() {
-		add(goal.Window+" warm", r.Windows[goal.Window].Warm, goal.Warm)
-		add(goal.Window+" cold", r.Windows[goal.Window].Cold, goal.Cold)
+	add(goal.Window+" warm", window.Warm, goal.Warm)
+	add(goal.Window+" cold", window.Cold, goal.Cold)
+}
+
+// findDataCenterLoss returns when the first fault on a data center starts.
+func (r *Report) findDataCenterLoss() (time.Duration, bool) {
+	index := slices.IndexFunc(r.analysis.Faults, func(fault history.Fault) bool { return fault.DataCenter })
+	if index < 0 {
+		return 0, false
 	}
+	return r.analysis.Faults[index].Start, true
+}
+
+func (r *Report) compareLatency(c *comparison) {
+	if _, isLost := r.findDataCenterLoss(); isLost {
+		return
+	}
+	for _, goal := range r.listLatencyGoals() {
+		c.addLatencies(r.Windows[goal.Window], goal, false)
+	}
+}
+
+func (r *Report) compareDataCenterLoss(c *comparison) {
+	lostAt, isLost := r.findDataCenterLoss()
+	if !isLost {
+		return
+	}
+	for _, goal := range r.listLatencyGoals() {
+		window := r.Windows[goal.Window]
+		for _, interval := range r.analysis.Run().Windows {
+			if interval.Name == goal.Window && interval.Start <= lostAt && lostAt < interval.End {
+				c.addLatencies(window, history.LatencyGoal{Window: goal.Window, Warm: 400 * time.Millisecond, Cold: 600 * time.Millisecond}, true)
+				window = measureWindow(r.analysis.History, lostAt+faultAftermath, interval.End)
+				goal.Window += " from 3 s"
+			}
+		}
+		c.addLatencies(window, goal, true)
+	}
+	warm, cold := r.Total.Warm, r.Total.Cold
+	retryCount, deadHostCount := warm.SimulatorRetries+cold.SimulatorRetries, warm.DeadHostRetries+cold.DeadHostRetries
+	c.add(warm.Failed+cold.Failed == 0 && retryCount == deadHostCount && float64(retryCount) <= maxDeadHostRetries*r.Scale,
+		"in all %d failed and %d repeated, %d for dead hosts", warm.Failed+cold.Failed, retryCount, deadHostCount)
+	var gaps []time.Duration
+	for _, stream := range r.analysis.Streams {
+		for _, interruption := range stream.Interruptions {
+			if interruption.At == lostAt {
+				gaps = append(gaps, interruption.Gap)
+			}
+		}
+	}
+	gap := newDistribution(gaps)
+	c.add(r.RepairGap.LostStreamCount == 0 && (gap.Count == 0 || isWithin(gap.P99Ms, 600)), "%d streams lost, gap p99 %s over %d", r.RepairGap.LostStreamCount, formatFigure(gap.P99Ms), gap.Count)
 }
 
 func (r *Report) compareThroughput(c *comparison) {
@@ -183,13 +237,14 @@ func (r *Report) compareWithoutController(c *comparison) {
 
 func (r *Report) compareCPU(c *comparison) {
 	if load := r.Loads[quietWindow]; load.TotalCores > 0 && r.Scenario == referenceScenario {
-		c.add(load.TotalCores <= maxCores*r.Scale, "%s cores, or %.0f at scale 1", load.DescribeCores(), load.TotalCores/r.Scale)
+		cores := load.TotalCores - load.Cores["device"] - load.Cores["admin"]
+		c.add(cores <= maxCores*r.Scale, "%.2f cores, or %.0f at scale 1", cores, cores/r.Scale)
 	}
 }
 
 func (r *Report) compareRouterRestarts(c *comparison) {
 	if restarts := r.RouterRestart; restarts.Count > 0 {
-		c.add(isWithin(restarts.P99Ms, 500), "p99 %s over %d restarts", formatFigure(restarts.P99Ms), restarts.Count)
+		c.add(isWithin(restarts.P99Ms, 300), "p99 %s over %d restarts", formatFigure(restarts.P99Ms), restarts.Count)
 	}
 }
 

@@ -60,7 +60,7 @@ const (
 // Role classifies nodes.
 type Role string
 
-// The roles. AnyRouter appears only in a Target. As a node, Site stands for all
+// The roles. AnyRouter and DataCenter appear only in a Target. As a node, Site stands for all
 // the devices of one site. A Target with that role includes the site's routers and host.
 const (
 	Controller Role = "controller"
@@ -70,6 +70,8 @@ const (
 	Host       Role = "host"
 	AnyRouter  Role = "router"
 	Site       Role = "site"
+	// DataCenter is the controllers, the transit and hosting routers, and the hosts of those.
+	DataCenter Role = "data_center"
 )
 
 // IsRouter reports whether nodes of role r are routers.
@@ -149,6 +151,9 @@ func (a Action) Inverse() (Action, bool) {
 	inverse, exists := inverseActions[a]
 	return inverse, exists
 }
+
+// IsOutage reports whether the targets of a do not run.
+func (a Action) IsOutage() bool { return a == Kill || a == PowerOff || a == Pause }
 
 // IsUndo reports whether a only ends earlier faults.
 func (a Action) IsUndo() bool { return a == Start || a == Resume || a == Heal || a == RepairDisk }

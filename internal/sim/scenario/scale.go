@@ -9,14 +9,17 @@ import (
 const (
 	// minRoutersPerRegion is the floor for transit and for hosting routers.
 	minRoutersPerRegion = 4
-	maxScale            = 100
+	// minTeamServices lets a device be forbidden another team's service.
+	minTeamServices = 2
+	maxScale        = 100
 	// maxCount bounds every scaled count but the routers, whose ports bound them sooner.
 	maxCount       = 50_000_000
 	maxRouterCount = 15_000
 )
 
 // Scale returns a copy of s with populations and rates multiplied by factor.
-// Times, controllers and revocations are unchanged, and no count falls to 0.
+// Times, controllers and revocations are unchanged, as are the common services
+// if there is room for them. No count falls to 0.
 func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	if !(factor > 0 && factor <= maxScale) {
 		return nil, fmt.Errorf("scale=%v must be greater than 0 and at most %d", factor, maxScale)
@@ -34,16 +37,20 @@ func (s *Scenario) Scale(factor float64) (*Scenario, error) {
 	routers := &scaled.Topology.Routers
 	scaleCount(&routers.Access, regionCount*s.Topology.RoutersPerSite)
 	scaleCount(&routers.Hosting, regionCount*minRoutersPerRegion)
-	scaleCount(&routers.Transit, regionCount*max(minRoutersPerRegion, s.Topology.Uplinks))
+	scaleCount(&routers.Transit, regionCount*max(minRoutersPerRegion, s.Topology.Uplinks.Count))
 
 	population := &scaled.Population
 	scaleCount(&population.Identities, routers.Access*len(population.Groups))
 	scaleCount(&population.Hosts, routers.Hosting)
 	scaleCount(&population.Policies.Count, 2)
-	scaleCount(&population.Policies.CommonServices, 1)
 	population.Services = slices.Clone(population.Services)
+	serviceCount := 0
 	for index := range population.Services {
 		scaleCount(&population.Services[index].Count, 3)
+		serviceCount += population.Services[index].Count
+	}
+	if factor < 1 {
+		population.Policies.CommonServices = min(population.Policies.CommonServices, max(1, serviceCount-minTeamServices))
 	}
 
 	traffic := &scaled.Traffic

@@ -49,9 +49,8 @@ type Topology struct {
 	Routers        RouterCounts `yaml:"routers"`
 	RoutersPerSite int          `yaml:"routers_per_site"`
 	// RemoteFallback gives each device a last-choice access router in the next region.
-	RemoteFallback bool `yaml:"remote_fallback"`
-	// Uplinks is the number of transit routers that each other router links to.
-	Uplinks int `yaml:"uplinks"`
+	RemoteFallback bool    `yaml:"remote_fallback"`
+	Uplinks        Uplinks `yaml:"uplinks"`
 	// DeviceRoundTrip is added between a device and any other node.
 	DeviceRoundTrip time.Duration `yaml:"device_round_trip"`
 	// SiteLineMbit limits each site's traffic with the outside, in Mbit/s each way. 0 means no limit.
@@ -158,7 +157,7 @@ func (s *Scenario) applyDefaults() {
 	setDefault(&s.Limits.SessionTTL, maxLimit)
 	setDefault(&s.Limits.MaxIsolation, maxLimit)
 	setDefault(&s.Topology.RoutersPerSite, 1)
-	setDefault(&s.Topology.Uplinks, 3)
+	setDefault(&s.Topology.Uplinks, Uplinks{Count: 3})
 	setDefault(&s.Population.Hosts, s.Topology.Routers.Hosting)
 	setDefault(&s.Population.Policies.Count, 1)
 	if len(s.Population.Groups) == 0 {

@@ -23,6 +23,8 @@ func TestParseNamesTheProblem(t *testing.T) {
 	reference := readReference(t)
 	for _, testCase := range []struct{ name, old, replacement, expected string }{
 		{"unknown field", "uplinks: 3", "uplink: 3", `unknown field "uplink"`},
+		{"uplinks in words", "uplinks: 3", "uplinks: all", `uplinks="all" must be auto or a number`},
+		{"redial with no lifetime", "rate: 20}", "rate: 20, redial_within: 1s}", "redial_within=1s needs lifetimes"},
 		{"later version", "version: 1", "version: 2", "version=2"},
 		{"missing round trip", "    - {between: [east, west], time: 70ms}\n", "", "between east and west"},
 		{"shares that do not sum to 1", "site_share: 0.6", "site_share: 0.5", "expected 1"},

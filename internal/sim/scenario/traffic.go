@@ -53,6 +53,8 @@ type ConnectStream struct {
 	ReplyBytes int `yaml:"reply_bytes"`
 	// AtSite dials the services of the device's own site.
 	AtSite bool `yaml:"at_site"`
+	// RedialWithin, if set, replaces each circuit that was reset by a warm connect, at a uniform time within it.
+	RedialWithin time.Duration `yaml:"redial_within"`
 }
 
 // RatePoint is a rate in connects per second at an offset.

@@ -152,10 +152,11 @@ func (v *validator) validateTopology() {
 	}
 	regionCount, routers := len(topology.Regions), topology.Routers
 	v.require(topology.RoutersPerSite >= 1, "topology.routers_per_site=%d must be positive", topology.RoutersPerSite)
-	v.require(topology.Uplinks >= 1, "topology.uplinks=%d must be positive", topology.Uplinks)
+	v.require(topology.Uplinks.IsAuto || topology.Uplinks.Count >= 1, "topology.uplinks=%d must be positive or auto", topology.Uplinks.Count)
+	transitsPerRegion := max(1, topology.Uplinks.Count)
 	v.require(routers.Access >= regionCount*topology.RoutersPerSite, "topology.routers.access=%d must be at least routers_per_site for each region", routers.Access)
 	v.require(routers.Hosting >= 1, "topology.routers.hosting=%d must be positive", routers.Hosting)
-	v.require(routers.Transit >= regionCount*topology.Uplinks, "topology.routers.transit=%d must be at least uplinks=%d for each region", routers.Transit, topology.Uplinks)
+	v.require(routers.Transit >= regionCount*transitsPerRegion, "topology.routers.transit=%d must be at least uplinks=%d for each region", routers.Transit, transitsPerRegion)
 }
 
 func (v *validator) validatePopulation() {
@@ -241,6 +242,8 @@ func (v *validator) validateConnectStream(path string, stream *ConnectStream) {
 	v.require(stream.Period == 0 || stream.PeakRate() == 0 && stream.Kind != Cold, "%s: period=%s excludes rate, ramp and kind cold", path, stream.Period)
 	v.require(stream.Spread >= 0 && stream.Spread <= stream.Period, "%s.spread=%s must be from 0s to period=%s", path, stream.Spread, stream.Period)
 	v.require(!stream.AtSite || v.Population.SiteServices > 0 && stream.Kind != Forbidden, "%s.at_site needs population.site_services, and kind warm or cold", path)
+	v.requirePeriod(path+".redial_within", stream.RedialWithin)
+	v.require(stream.RedialWithin == 0 || len(stream.Lifetimes) > 0, "%s.redial_within=%s needs lifetimes", path, stream.RedialWithin)
 	previous := time.Duration(0)
 	for _, point := range stream.Ramp {
 		v.requireFinite(path+".ramp.rate", point.Rate)

@@ -60,7 +60,7 @@ func (v *validator) validateFault(path string, fault *Fault) {
 
 func (v *validator) validateTarget(path string, target *Target, action Action) {
 	v.requireRegions(path+".regions", target.Regions...)
-	v.require(slices.Contains([]Role{"", Controller, Transit, Hosting, Access, Host, AnyRouter, Site}, target.Role), "%s: unknown role %q", path, target.Role)
+	v.require(slices.Contains([]Role{"", Controller, Transit, Hosting, Access, Host, AnyRouter, Site, DataCenter}, target.Role), "%s: unknown role %q", path, target.Role)
 	v.require(target.Role != Site || action.IsNetworkFault(), "%s: role site needs action cut, flap or degrade, not %s", path, action)
 	v.require(target.Share >= 0 && target.Share <= 1 && target.Count >= 0 && (target.Share == 0 || target.Count == 0),
 		"%s: give share=%v in (0, 1] or a positive count=%d, not both", path, target.Share, target.Count)

@@ -86,6 +86,7 @@ func (s *supervisor) describeEpisode(kind history.FaultKind, episode *timeline.E
 	record := history.Fault{
 		Kind: kind, Description: s.describeAction(episode.Fault.Action, episode.Nodes),
 		Start: episode.Fault.At, End: episode.End, Devices: episode.Fault.Action.TargetsDevices(),
+		DataCenter: episode.Fault.Target.Role == scenario.DataCenter,
 	}
 	record.Controllers, record.Routers = s.listObjectIDs(episode.Nodes)
 	record.Devices = record.Devices || len(record.Controllers)+len(record.Routers) < len(episode.Nodes)

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -34,6 +35,32 @@ func (s *supervisor) sampleProcesses(ctx context.Context) {
 	}
 }
 
+// sampleMachine records the busy and the steal time of all processors, unless an earlier shard is on the same machine.
+func (s *supervisor) sampleMachine(ctx context.Context) {
+	name := s.Spec.Hosts[s.options.Shard]
+	source, err := procfs.NewDefaultFS()
+	if err != nil || slices.Index(s.Spec.Hosts, name) != s.options.Shard {
+		return
+	}
+	var previous history.MachineSample
+	for at := time.Duration(0); s.SleepUntil(ctx, at); at += sampleInterval {
+		stat, err := source.Stat()
+		if err != nil {
+			return
+		}
+		total := stat.CPUTotal
+		current := history.MachineSample{End: s.Now(), Busy: toDuration(total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ), Steal: toDuration(total.Steal)}
+		if at > 0 {
+			history.Append(s.recorder, history.MachineSample{
+				Start: previous.End, End: current.End, Machine: name, ProcessorCount: len(stat.CPU), Busy: current.Busy - previous.Busy, Steal: current.Steal - previous.Steal,
+			})
+		}
+		previous = current
+	}
+}
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
 func readProcessSample(processID int) (history.ProcessSample, error) {
 	source, err := procfs.NewProc(processID)
 	if err != nil {
@@ -44,7 +71,7 @@ func readProcessSample(processID int) (history.ProcessSample, error) {
 		return history.ProcessSample{}, err
 	}
 	status, err := source.NewStatus()
-	return history.ProcessSample{RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM, CPU: time.Duration(stat.CPUTime() * float64(time.Second))}, err
+	return history.ProcessSample{RSSBytes: status.VmRSS, PeakRSSBytes: status.VmHWM, CPU: toDuration(stat.CPUTime())}, err
 }
 
 func (s *slot) recordSample(sample process.Sample) {

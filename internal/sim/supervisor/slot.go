@@ -21,8 +21,6 @@ import (
 
 const (
 	exitTimeout = 60 * time.Second
-	// maxProcessors is a controller's size in the reference deployment.
-	maxProcessors = 8
 	// maxPendingNotices bounds the backlog of a child that does not read. Nothing
 	// is dropped: a full queue delays the supervisor.
 	maxPendingNotices = 1 << 12
@@ -77,13 +75,18 @@ func newSlot(s *supervisor, index int) *slot {
 // controller keeps the default collector, so that its memory use is the product's.
 func (s *slot) listRuntimeSettings() []string {
 	available, processCount := runtime.GOMAXPROCS(0), len(s.supervisor.slots)
-	limitProcessors := func(count int) string { return fmt.Sprintf("GOMAXPROCS=%d", min(count, available, maxProcessors)) }
+	if processors := s.supervisor.processors[s.ProcessGroup]; processors != nil {
+		available = len(processors)
+	}
+	limitProcessors := func(count int) string {
+		return fmt.Sprintf("GOMAXPROCS=%d", min(count, available, plan.ControllerCores))
+	}
 	switch {
 	case s.Role == scenario.Controller:
-		return []string{limitProcessors(maxProcessors)}
+		return []string{limitProcessors(plan.ControllerCores)}
 	case s.supervisor.isDistributed():
-		// Its few processes are alike and busy, and have memory to spare.
-		return []string{limitProcessors(max(2, available/processCount+1)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "300")}
+		// Its few processes are busy, and have memory to spare.
+		return []string{limitProcessors(max(2, 2*available/processCount+1)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "300")}
 	default:
 		// Processes of all roles share the machine, and their bursts rarely coincide.
 		return []string{limitProcessors(max(4, 4*available/processCount)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "200")}
@@ -109,7 +112,7 @@ func (s *slot) startChild() error {
 	command.SysProcAttr = newChildAttributes()
 	input, err := command.StdinPipe()
 	if err == nil {
-		err = command.Start()
+		err = startOnProcessors(command, s.supervisor.processors[s.ProcessGroup])
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("start process %s: %w", s.Name, err), reports.Close())

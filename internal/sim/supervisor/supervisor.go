@@ -47,6 +47,8 @@ type supervisor struct {
 	narrator     *narrator
 	measurements *measurementBoard
 	slots        []*slot
+	// processors is nil unless the run is pinned.
+	processors map[plan.ProcessGroup][]int
 	// abort ends the run early.
 	abort context.CancelCauseFunc
 	tasks sync.WaitGroup
@@ -79,6 +81,15 @@ func newSupervisor(options Options) (*supervisor, error) {
 	if s.resolver, err = timeline.NewResolver(s.Plan); err != nil {
 		return nil, err
 	}
+	if len(spec.PinnedCounts) > 0 {
+		available, err := listProcessors()
+		if err != nil {
+			return nil, err
+		}
+		if s.processors, err = assignProcessors(deployment, options.Shard, available); err != nil {
+			return nil, err
+		}
+	}
 	s.narrator = &narrator{output: options.Output, clock: s.RunClock}
 	s.measurements = newMeasurementBoard(s.resolver.Faults)
 	for index, planned := range s.Layout.Processes {
@@ -99,15 +110,16 @@ func newSupervisor(options Options) (*supervisor, error) {
 	return s, nil
 }
 
-// recordRegions records each run of consecutive measured devices in one region.
+// recordRegions records each run of consecutive measured devices in one region and shard.
 func (s *supervisor) recordRegions() {
 	var regions []history.Region
 	for _, device := range s.Plan.Devices {
 		if device.Kind != plan.Member {
 			continue
 		}
-		if name := s.Plan.RegionName(device.Site); len(regions) == 0 || regions[len(regions)-1].Name != name {
-			regions = append(regions, history.Region{Name: name, FirstIdentity: device.Identity})
+		name, shard := s.Plan.RegionName(device.Site), s.Layout.NodeShards[device.Site]
+		if last := len(regions) - 1; last < 0 || regions[last].Name != name || regions[last].Shard != shard {
+			regions = append(regions, history.Region{Name: name, FirstIdentity: device.Identity, Shard: shard})
 		}
 		regions[len(regions)-1].LastIdentity = device.Identity
 	}
@@ -126,15 +138,10 @@ func (s *supervisor) supervise(ctx context.Context) error {
 	}
 	s.narrator.describePlan(s.Plan, len(s.slots))
 	launched := time.Now()
-	for _, slot := range s.slots {
-		if err := slot.startChild(); err != nil {
-			return err
-		}
-	}
 	if !s.Spec.StartWhenReady {
 		s.start(ctx, s.Spec.LatestStart)
 	}
-	if err := s.waitForChildren(ctx, "set-up", s.Spec.LatestStart, func(slot *slot) <-chan struct{} { return slot.ready }); err != nil {
+	if err := s.setUp(ctx); err != nil {
 		return err
 	}
 	s.narrator.printLine("Set-up took %.1f s.", time.Since(launched).Seconds())
@@ -144,7 +151,7 @@ func (s *supervisor) supervise(ctx context.Context) error {
 
 	duration := s.Plan.Scenario.Duration
 	drained := duration + s.Plan.Scenario.Traffic.ConnectTimeout + drainSlack
-	if err := s.waitForChildren(ctx, "traffic", s.ToTime(drained+doneTimeout), func(slot *slot) <-chan struct{} { return slot.done }); err != nil {
+	if err := s.waitForChildren(ctx, s.slots, "traffic", s.ToTime(drained+doneTimeout), func(slot *slot) <-chan struct{} { return slot.done }); err != nil {
 		return err
 	}
 	end := duration
@@ -160,6 +167,30 @@ func (s *supervisor) supervise(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// setUp starts the devices and hosts only when the shard's routers are ready, so
+// that their attempts do not delay the configuration.
+func (s *supervisor) setUp(ctx context.Context) error {
+	var infrastructure, endpoints []*slot
+	for _, slot := range s.slots {
+		if slot.Role == scenario.Site || slot.Role == scenario.Host {
+			endpoints = append(endpoints, slot)
+		} else {
+			infrastructure = append(infrastructure, slot)
+		}
+	}
+	for _, slots := range [][]*slot{infrastructure, endpoints} {
+		for _, slot := range slots {
+			if err := slot.startChild(); err != nil {
+				return err
+			}
+		}
+		if err := s.waitForChildren(ctx, slots, "set-up", s.Spec.LatestStart, func(slot *slot) <-chan struct{} { return slot.ready }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *supervisor) isDistributed() bool { return s.Spec.Layout.ShardCount > 1 }
 
 func (s *supervisor) start(ctx context.Context, start time.Time) {
@@ -168,13 +199,14 @@ func (s *supervisor) start(ctx context.Context, start time.Time) {
 	s.broadcast(process.Notice{Start: start})
 	s.tasks.Go(func() { s.resolveFaults(ctx) })
 	s.tasks.Go(func() { s.sampleProcesses(ctx) })
+	s.tasks.Go(func() { s.sampleMachine(ctx) })
 	s.tasks.Go(func() { s.narrator.printProgress(ctx, s.Plan.Scenario.Duration) })
 }
 
-func (s *supervisor) waitForChildren(ctx context.Context, phase string, deadline time.Time, getSignal func(*slot) <-chan struct{}) error {
+func (s *supervisor) waitForChildren(ctx context.Context, slots []*slot, phase string, deadline time.Time, getSignal func(*slot) <-chan struct{}) error {
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
-	for _, slot := range s.slots {
+	for _, slot := range slots {
 		select {
 		case <-getSignal(slot):
 		case <-timer.C:

@@ -34,7 +34,7 @@ type Episode struct {
 }
 
 // IsOutage reports whether the nodes do not run during the episode.
-func (e *Episode) IsOutage() bool { return isOutage(e.Fault.Action) }
+func (e *Episode) IsOutage() bool { return e.Fault.Action.IsOutage() }
 
 // EndsProcess reports whether the nodes lose their memory.
 func (e *Episode) EndsProcess() bool { return e.IsOutage() && e.Fault.Action != scenario.Pause }
@@ -43,10 +43,6 @@ func (e *Episode) EndsProcess() bool { return e.IsOutage() && e.Fault.Action != 
 func (e *Episode) Includes(node plan.NodeID) bool {
 	_, found := slices.BinarySearch(e.Nodes, node)
 	return found
-}
-
-func isOutage(action scenario.Action) bool {
-	return action == scenario.Kill || action == scenario.PowerOff || action == scenario.Pause
 }
 
 // Scores has a measurement of each candidate of a measured target. The highest is picked.
@@ -176,19 +172,12 @@ func (r *Resolver) findEnd(index int, node plan.NodeID) Episode {
 		episode.End = fault.At + fault.For
 	}
 	for _, later := range r.Faults[index+1:] {
-		if later.At < episode.End && later.Action == inverse && inverse.IsUndo() && r.matches(&later.Target, node) {
+		if later.At < episode.End && later.Action == inverse && inverse.IsUndo() && r.plan.MatchesTarget(&later.Target, node) {
 			episode.End, episode.Disk, episode.NewAddress = later.At, later.Disk, later.NewAddress
 			break
 		}
 	}
 	return episode
-}
-
-func (r *Resolver) matches(target *scenario.Target, id plan.NodeID) bool {
-	node := &r.plan.Nodes[id]
-	return (target.Role == "" || target.Role == node.Role || target.Role == scenario.AnyRouter && node.Role.IsRouter()) &&
-		(len(target.Names) == 0 || slices.Contains(target.Names, node.Name)) &&
-		(len(target.Regions) == 0 || slices.Contains(target.Regions, r.plan.RegionName(id)))
 }
 
 // listCandidates returns the matching nodes that action can apply to.
@@ -206,7 +195,7 @@ func (r *Resolver) listCandidates(action scenario.Action, target *scenario.Targe
 		// A region's devices and administrators are on its side of a cut.
 		nodes = append(append(nodes, r.plan.Sites...), r.plan.Admin)
 	}
-	return slices.DeleteFunc(nodes, func(node plan.NodeID) bool { return !r.matches(target, node) })
+	return slices.DeleteFunc(nodes, func(node plan.NodeID) bool { return !r.plan.MatchesTarget(target, node) })
 }
 
 func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Target, scores Scores) []plan.NodeID {
@@ -239,7 +228,7 @@ func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Targe
 	var selected []plan.NodeID
 	for _, node := range candidates {
 		rack := r.plan.Nodes[node].Rack
-		needsRunningNode := isOutage(fault.Action) || fault.Action == scenario.Recover
+		needsRunningNode := fault.Action.IsOutage() || fault.Action == scenario.Recover
 		if len(selected) == count || needsRunningNode && isDown(node) || target.OnePerPair && affectedRacks[rack] {
 			continue
 		}

@@ -107,7 +107,12 @@ func (t *Truth) CanReachController(site plan.NodeID, routers []plan.NodeID, from
 
 // IsRunning reports whether node is in no outage at the given time.
 func (t *Truth) IsRunning(node plan.NodeID, at time.Duration) bool {
-	return t.holdsThroughout(at, at, func(s *state) bool { return !s.down[node] })
+	return t.IsRunningThroughout(node, at, at)
+}
+
+// IsRunningThroughout reports whether node is in no outage during [from, until].
+func (t *Truth) IsRunningThroughout(node plan.NodeID, from, until time.Duration) bool {
+	return t.holdsThroughout(from, until, func(s *state) bool { return !s.down[node] })
 }
 
 func computeState(p *plan.Plan, episodes []Episode, at time.Duration) *state {
@@ -123,13 +128,12 @@ func computeState(p *plan.Plan, episodes []Episode, at time.Duration) *state {
 			s.cuts = append(s.cuts, episode)
 		}
 	}
-	transits := slices.DeleteFunc(slices.Clone(p.Routers), func(router plan.NodeID) bool { return p.Nodes[router].Role != scenario.Transit })
-	for _, transit := range transits {
-		s.labelComponent(transit, transit, transits)
+	for _, transit := range p.Transits {
+		s.labelComponent(transit, transit, p.Transits)
 	}
 	for _, router := range p.Routers {
-		for _, uplink := range p.Nodes[router].Uplinks {
-			if s.isLinked(router, uplink) {
+		for _, uplink := range p.ListPossibleUplinks(router) {
+			if s.isLinked(router, uplink) && !slices.Contains(s.components[router], s.components[uplink][0]) {
 				s.components[router] = append(s.components[router], s.components[uplink]...)
 			}
 		}

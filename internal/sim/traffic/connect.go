@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
@@ -33,6 +34,8 @@ type arrival struct {
 	lifetime   time.Duration
 	access     history.Access
 	replyBytes int
+	// stream is nil for a dedicated device.
+	stream *scenario.ConnectStream
 	// client is acquired. previous is set for a cold connect, which closes it.
 	client, previous *sdk.Client
 }
@@ -111,7 +114,7 @@ func (a *arrival) drawRequest(p *plan.Plan, stream *scenario.ConnectStream, rand
 		drawService = p.DrawSiteService
 	}
 	a.service = &p.Services[drawService(a.device.Device, random)]
-	a.replyBytes = stream.ReplyBytes
+	a.stream, a.replyBytes = stream, stream.ReplyBytes
 }
 
 // acquireDevice takes members[first] or, for a cold connect, the first idle member from there on.
@@ -164,6 +167,7 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 		_ = next.previous.Close()
 		result.err = source.lookUpServices(ctx, next.client, true)
 		result.arrival = child.Now()
+		record.LookupLatency = result.arrival - next.start - record.Lag
 	}
 	if result.err == nil {
 		result = source.sendRequest(ctx, next.client, next.service, newRequestHeader(d.traffic, next.replyBytes))
@@ -172,7 +176,10 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 	record.Code = classifyError(result.err)
 	record.WrongReply = result.isWrong()
 	record.OpenAttempts = uint32(next.client.Stats().DialAttempts - initialOpenCount)
-	record.RepeatCount = result.repeatCount
+	record.RepeatCount, record.DeadHostRepeatCount = result.repeatCount, result.deadHostRepeatCount
+	if result.err == nil && record.IsSlow() {
+		record.Host, record.Path = ids.Identity(result.conn.Route().HostID), listPath(result.conn)
+	}
 	record.ConnectionAttempts = source.connectionAttemptCount.Load() - initialAttemptCount
 	// The answer was due within the round trips of an undisturbed connect. A
 	// later loss of every path does not excuse a connect that was already late.
@@ -185,7 +192,22 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 		source.release()
 		return
 	}
-	d.holdCircuit(idleCircuit{conn: result.conn, device: source, service: next.service, start: result.arrival}, result.arrival+next.lifetime)
+	d.holdCircuit(idleCircuit{conn: result.conn, device: source, service: next.service, stream: next.stream, start: result.arrival, closeAt: result.arrival + next.lifetime})
+}
+
+// redial replaces a circuit that was reset, for the rest of its lifetime, if its stream asks for that.
+func (d *Devices) redial(ctx context.Context, lost idleCircuit, random *rand.Rand) {
+	if lost.stream == nil || lost.stream.RedialWithin == 0 {
+		return
+	}
+	start := d.child.Now() + time.Duration(random.Int64N(int64(lost.stream.RedialWithin)))
+	next := arrival{start: start, device: lost.device, service: lost.service, lifetime: max(0, lost.closeAt-start), replyBytes: lost.stream.ReplyBytes, stream: lost.stream}
+	d.operations.Go(func() {
+		if start < d.child.Plan.Scenario.Duration && d.child.SleepUntil(ctx, start) {
+			next.client = next.device.acquire()
+			d.connect(ctx, &next)
+		}
+	})
 }
 
 // inFlightLimit is how long after its start a connect can still be made ineligible by a fault.
@@ -224,7 +246,7 @@ func (d *Devices) openInitialCircuits(ctx context.Context, streamIndex int) erro
 		next := &arrivals[index]
 		opened, err := d.openDuringSetUp(ctx, next.device, next.service, requestHeader{kind: requestOnce})
 		if err == nil {
-			d.holdCircuit(idleCircuit{conn: opened.conn, device: next.device, service: next.service}, next.lifetime)
+			d.holdCircuit(idleCircuit{conn: opened.conn, device: next.device, service: next.service, stream: stream, closeAt: next.lifetime})
 		}
 		return err
 	})

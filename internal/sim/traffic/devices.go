@@ -21,7 +21,7 @@ import (
 // connectConcurrency bounds the devices of one process that connect at once during set-up.
 const connectConcurrency = 48
 
-// Devices runs the devices of one process's sites.
+// Devices is the process.Role of a process that holds the devices of some sites.
 type Devices struct {
 	child     *process.Child
 	cluster   *provision.Cluster
@@ -260,3 +260,9 @@ func (d *Devices) runReader(ctx context.Context, reader *device) {
 		_ = reader.lookUpServices(ctx, reader.client, false)
 	})
 }
+
+// Measure returns no scores, because no measured target selects endpoints.
+func (d *Devices) Measure(context.Context) timeline.Scores { return nil }
+
+// Finish does nothing, because no record is pending.
+func (d *Devices) Finish() {}

@@ -21,7 +21,7 @@ import (
 // hostSetUpConcurrency bounds the hosts of one process that bind at once.
 const hostSetUpConcurrency = 32
 
-// Hosts serves the services of one process.
+// Hosts is the process.Role of a process that holds hosts.
 type Hosts struct {
 	child     *process.Child
 	cluster   *provision.Cluster
@@ -209,3 +209,9 @@ func (h *Hosts) continueStream(ctx context.Context, conn *sdk.Conn, header reque
 	}
 	return sendBody(conn, seed, header.downloadBytes)
 }
+
+// Measure returns no scores, because no measured target selects endpoints.
+func (h *Hosts) Measure(context.Context) timeline.Scores { return nil }
+
+// Finish does nothing, because no record is pending.
+func (h *Hosts) Finish() {}

@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/process"
+	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
@@ -29,7 +30,9 @@ type idleCircuit struct {
 	conn    *sdk.Conn
 	device  *device
 	service *plan.Service
-	start   time.Duration
+	// stream is nil unless a stream of connects opened the circuit.
+	stream         *scenario.ConnectStream
+	start, closeAt time.Duration
 }
 
 // closeSchedule holds idle circuits by the tick at which they close, so that
@@ -49,10 +52,10 @@ func newCloseSchedule(duration time.Duration) *closeSchedule {
 }
 
 // add reports false if the circuit's tick has passed.
-func (s *closeSchedule) add(circuit idleCircuit, closeAt time.Duration) bool {
+func (s *closeSchedule) add(circuit idleCircuit) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	tick := min(int(closeAt/closeResolution), len(s.buckets)-1)
+	tick := min(int(circuit.closeAt/closeResolution), len(s.buckets)-1)
 	if tick < s.next {
 		return false
 	}
@@ -95,9 +98,9 @@ func (s *closeSchedule) takeLost() (lost []idleCircuit) {
 }
 
 // holdCircuit takes over the circuit and the acquisition of its device.
-func (d *Devices) holdCircuit(circuit idleCircuit, closeAt time.Duration) {
+func (d *Devices) holdCircuit(circuit idleCircuit) {
 	d.child.AddProgress(process.Progress{CircuitChange: 1})
-	if !d.idle.add(circuit, closeAt) {
+	if !d.idle.add(circuit) {
 		d.closeCircuit(circuit)
 	}
 }
@@ -105,10 +108,12 @@ func (d *Devices) holdCircuit(circuit idleCircuit, closeAt time.Duration) {
 // closeIdleCircuits returns, at the end of the run, the circuits that are still open.
 func (d *Devices) closeIdleCircuits(ctx context.Context) []idleCircuit {
 	sweepAt := d.child.Plan.Scenario.FindFirstFaultTime()
+	random := d.child.Plan.NewRandom("redials in "+d.child.Process.Name, 0)
 	sweep := func() {
 		startedAt := d.child.Now()
 		for _, circuit := range d.idle.takeLost() {
 			d.closeCircuit(circuit)
+			d.redial(ctx, circuit, random)
 		}
 		d.idle.sweptAt.Store(int64(startedAt))
 		sweepAt = startedAt + sweepPeriod
@@ -156,14 +161,17 @@ func (d *Devices) recordIfLost(circuit idleCircuit) {
 }
 
 func (d *Devices) beginStream(circuit idleCircuit) history.Stream {
-	record := history.Stream{
+	return history.Stream{
 		ID:    uint64(d.child.Assignment.ProcessIndex)<<32 | d.streamCount.Add(1),
-		Start: circuit.start, Identity: circuit.device.Identity, Service: circuit.service.ID,
+		Start: circuit.start, Identity: circuit.device.Identity, Service: circuit.service.ID, Path: listPath(circuit.conn),
 	}
-	for _, router := range circuit.conn.Route().Path {
-		record.Path = append(record.Path, ids.Router(router))
+}
+
+func listPath(conn *sdk.Conn) (path []ids.Router) {
+	for _, router := range conn.Route().Path {
+		path = append(path, ids.Router(router))
 	}
-	return record
+	return path
 }
 
 // finishStream records a stream that ends now, with err unless the client chose to end it.

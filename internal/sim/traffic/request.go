@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -24,6 +25,8 @@ type reply struct {
 	err     error
 	// repeatCount counts the repeats of the request after an unknown outcome.
 	repeatCount uint32
+	// deadHostRepeatCount counts those that followed an attempt during which a host of the service was down.
+	deadHostRepeatCount uint32
 }
 
 func (r *reply) isWrong() bool { return errors.Is(r.err, errWrongReply) }
@@ -52,11 +55,16 @@ func (d *device) sendRequest(ctx context.Context, client *sdk.Client, service *p
 	fillPattern(buffers.request, rand.Uint64(), uint64(d.Identity))
 	header.encode(buffers.request)
 	result.seed = buffers.computeSeed()
+	child, attemptStart := d.owner.child, d.owner.child.Now()
 	conn, err := client.DialEarly(ctx, service.Name, buffers.request)
 	// The SDK never repeats early data that a host may have got. This request is
 	// idempotent, so the device does, within the same deadline.
 	for errors.Is(err, sdk.ErrOutcomeUnknown) && process.Sleep(ctx, repeatDelay) {
 		result.repeatCount++
+		if slices.ContainsFunc(service.Hosts, func(host plan.NodeID) bool { return !child.Truth.IsRunningThroughout(host, attemptStart, child.Now()) }) {
+			result.deadHostRepeatCount++
+		}
+		attemptStart = child.Now()
 		conn, err = client.DialEarly(ctx, service.Name, buffers.request)
 	}
 	if err != nil {
