@@ -143,8 +143,13 @@ type ClusterStatus struct {
 	// Those of warnings that concern an OIDC provider. Only a controller that has refused
 	// an ID token knows of its key, so the Go client gathers these from all that it reaches.
 	ProviderWarnings []string `protobuf:"bytes,21,rep,name=provider_warnings,json=providerWarnings,proto3" json:"provider_warnings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What an admin must do to restore the cluster's failure tolerance, if it has quorum.
+	NextStep string `protobuf:"bytes,22,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// The caller's name, and its role: admin, helpdesk or viewer. Both are empty on the local socket.
+	Caller        string `protobuf:"bytes,23,opt,name=caller,proto3" json:"caller,omitempty"`
+	CallerRole    string `protobuf:"bytes,24,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -294,6 +299,27 @@ func (x *ClusterStatus) GetProviderWarnings() []string {
 		return x.ProviderWarnings
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *ClusterStatus) GetCallerRole() string {
+	if x != nil {
+		return x.CallerRole
+	}
+	return ""
 }
 
 type Lease struct {
@@ -859,7 +885,11 @@ type AuditFilter struct {
 	// If set, the greatest age of a stored event.
 	SinceMs int64 `protobuf:"varint,3,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	// If set, only this many of the newest stored events. At most 10,000.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, only stored events from this cluster time on.
+	FromMs int64 `protobuf:"varint,5,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// If set, only stored events that precede it.
+	Before        *EventCursor `protobuf:"bytes,6,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +952,81 @@ func (x *AuditFilter) GetLimit() uint32 {
 	return 0
 }
 
+func (x *AuditFilter) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *AuditFilter) GetBefore() *EventCursor {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+// EventCursor orders the events of all controllers, by its fields in turn.
+type EventCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Controller    string                 `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventCursor) Reset() {
+	*x = EventCursor{}
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventCursor) ProtoMessage() {}
+
+func (x *EventCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
+func (*EventCursor) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EventCursor) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *EventCursor) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *EventCursor) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
 type ReadAuditRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *AuditFilter           `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
@@ -937,7 +1042,7 @@ type ReadAuditRequest struct {
 
 func (x *ReadAuditRequest) Reset() {
 	*x = ReadAuditRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1054,7 @@ func (x *ReadAuditRequest) String() string {
 func (*ReadAuditRequest) ProtoMessage() {}
 
 func (x *ReadAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[13]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1067,7 @@ func (x *ReadAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAuditRequest.ProtoReflect.Descriptor instead.
 func (*ReadAuditRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadAuditRequest) GetFilter() *AuditFilter {
@@ -1004,14 +1109,16 @@ type AuditBatch struct {
 	// Cluster time up to which the controller has deleted events to bound the log, or 0.
 	DeletedUntilMs int64 `protobuf:"varint,3,opt,name=deleted_until_ms,json=deletedUntilMs,proto3" json:"deleted_until_ms,omitempty"`
 	// Set from the end of the stored events on: every event up to this sequence has been sent.
-	Sequence      uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Set in the first batch: a sentence for each controller whose records of the period were lost.
+	Gaps          []string `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditBatch) Reset() {
 	*x = AuditBatch{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1130,7 @@ func (x *AuditBatch) String() string {
 func (*AuditBatch) ProtoMessage() {}
 
 func (x *AuditBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[14]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1143,7 @@ func (x *AuditBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditBatch.ProtoReflect.Descriptor instead.
 func (*AuditBatch) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditBatch) GetEvents() []*AuditEvent {
@@ -1074,12 +1181,19 @@ func (x *AuditBatch) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AuditBatch) GetGaps() []string {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cluster time, or the controller's wall clock while that is unknown.
 	TimeMs     int64  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Controller string `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
-	// circuit, write, enrollment, login, denial, takeover, revocation, block, backup, recovery or dropped.
+	// circuit, write, enrollment, login, denial, takeover, revocation, block, backup, recovery, gap or dropped.
 	Type string `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
 	// The identity or router that acted.
 	Actor  string `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
@@ -1116,7 +1230,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1242,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[15]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1255,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditEvent) GetTimeMs() int64 {
@@ -1304,7 +1418,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1430,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[16]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1443,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecoverRequest) GetSurvivors() []string {
@@ -1361,7 +1475,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1487,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[17]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1500,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type TrustDiskResponse struct {
@@ -1399,7 +1513,7 @@ type TrustDiskResponse struct {
 
 func (x *TrustDiskResponse) Reset() {
 	*x = TrustDiskResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1525,7 @@ func (x *TrustDiskResponse) String() string {
 func (*TrustDiskResponse) ProtoMessage() {}
 
 func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[18]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1538,7 @@ func (x *TrustDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskResponse.ProtoReflect.Descriptor instead.
 func (*TrustDiskResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrustDiskResponse) GetChanged() bool {
@@ -1445,7 +1559,7 @@ type StepTimeRequest struct {
 
 func (x *StepTimeRequest) Reset() {
 	*x = StepTimeRequest{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1571,7 @@ func (x *StepTimeRequest) String() string {
 func (*StepTimeRequest) ProtoMessage() {}
 
 func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[19]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1584,7 @@ func (x *StepTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepTimeRequest.ProtoReflect.Descriptor instead.
 func (*StepTimeRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StepTimeRequest) GetWallMs() int64 {
@@ -1499,7 +1613,7 @@ type StepTimeResponse struct {
 
 func (x *StepTimeResponse) Reset() {
 	*x = StepTimeResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1625,7 @@ func (x *StepTimeResponse) String() string {
 func (*StepTimeResponse) ProtoMessage() {}
 
 func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[20]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1638,7 @@ func (x *StepTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepTimeResponse.ProtoReflect.Descriptor instead.
 func (*StepTimeResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StepTimeResponse) GetStepMs() int64 {
@@ -1567,7 +1681,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1693,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[21]
+	mi := &file_holdfast_v1_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1706,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_v1_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverResponse) GetClusterEpoch() uint64 {
@@ -1673,7 +1787,7 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
-	"\x10GetStatusRequest\"\xec\x04\n" +
+	"\x10GetStatusRequest\"\xc2\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1695,7 +1809,11 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\x0e \x01(\x03R\rclusterTimeMs\x123\n" +
 	"\x16cluster_time_offset_ms\x18\x14 \x01(\x03R\x13clusterTimeOffsetMs\x12\x16\n" +
 	"\x06outage\x18\x1e \x01(\tR\x06outage\x12+\n" +
-	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\"r\n" +
+	"\x11provider_warnings\x18\x15 \x03(\tR\x10providerWarnings\x12\x1b\n" +
+	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12\x16\n" +
+	"\x06caller\x18\x17 \x01(\tR\x06caller\x12\x1f\n" +
+	"\vcaller_role\x18\x18 \x01(\tR\n" +
+	"callerRole\"r\n" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
@@ -1737,17 +1855,25 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"blocksOnly\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x13\n" +
-	"\x11WatchAuditRequest\"n\n" +
+	"\x11WatchAuditRequest\"\xb9\x01\n" +
 	"\vAuditFilter\x12\x14\n" +
 	"\x05types\x18\x01 \x03(\tR\x05types\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
 	"\bsince_ms\x18\x03 \x01(\x03R\asinceMs\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x9b\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
+	"\afrom_ms\x18\x05 \x01(\x03R\x06fromMs\x120\n" +
+	"\x06before\x18\x06 \x01(\v2\x18.holdfast.v1.EventCursorR\x06before\"b\n" +
+	"\vEventCursor\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x03 \x01(\tR\n" +
+	"controller\"\x9b\x01\n" +
 	"\x10ReadAuditRequest\x120\n" +
 	"\x06filter\x18\x01 \x01(\v2\x18.holdfast.v1.AuditFilterR\x06filter\x12\x16\n" +
 	"\x06stored\x18\x02 \x01(\bR\x06stored\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xbd\x01\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xd1\x01\n" +
 	"\n" +
 	"AuditBatch\x12/\n" +
 	"\x06events\x18\x01 \x03(\v2\x17.holdfast.v1.AuditEventR\x06events\x12\x1e\n" +
@@ -1756,7 +1882,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"controller\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12(\n" +
 	"\x10deleted_until_ms\x18\x03 \x01(\x03R\x0edeletedUntilMs\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xff\x04\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04gaps\x18\x06 \x03(\tR\x04gaps\"\xff\x04\n" +
 	"\n" +
 	"AuditEvent\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1e\n" +
@@ -1841,7 +1968,7 @@ func file_holdfast_v1_api_cluster_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_cluster_proto_rawDescData
 }
 
-var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_holdfast_v1_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*ShareBlocksResponse)(nil),      // 0: holdfast.v1.ShareBlocksResponse
 	(*GetStatusRequest)(nil),         // 1: holdfast.v1.GetStatusRequest
@@ -1856,50 +1983,52 @@ var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*BackupChunk)(nil),              // 10: holdfast.v1.BackupChunk
 	(*WatchAuditRequest)(nil),        // 11: holdfast.v1.WatchAuditRequest
 	(*AuditFilter)(nil),              // 12: holdfast.v1.AuditFilter
-	(*ReadAuditRequest)(nil),         // 13: holdfast.v1.ReadAuditRequest
-	(*AuditBatch)(nil),               // 14: holdfast.v1.AuditBatch
-	(*AuditEvent)(nil),               // 15: holdfast.v1.AuditEvent
-	(*RecoverRequest)(nil),           // 16: holdfast.v1.RecoverRequest
-	(*TrustDiskRequest)(nil),         // 17: holdfast.v1.TrustDiskRequest
-	(*TrustDiskResponse)(nil),        // 18: holdfast.v1.TrustDiskResponse
-	(*StepTimeRequest)(nil),          // 19: holdfast.v1.StepTimeRequest
-	(*StepTimeResponse)(nil),         // 20: holdfast.v1.StepTimeResponse
-	(*RecoverResponse)(nil),          // 21: holdfast.v1.RecoverResponse
-	(*PendingBlock)(nil),             // 22: holdfast.v1.PendingBlock
-	(*PendingBlocks)(nil),            // 23: holdfast.v1.PendingBlocks
+	(*EventCursor)(nil),              // 13: holdfast.v1.EventCursor
+	(*ReadAuditRequest)(nil),         // 14: holdfast.v1.ReadAuditRequest
+	(*AuditBatch)(nil),               // 15: holdfast.v1.AuditBatch
+	(*AuditEvent)(nil),               // 16: holdfast.v1.AuditEvent
+	(*RecoverRequest)(nil),           // 17: holdfast.v1.RecoverRequest
+	(*TrustDiskRequest)(nil),         // 18: holdfast.v1.TrustDiskRequest
+	(*TrustDiskResponse)(nil),        // 19: holdfast.v1.TrustDiskResponse
+	(*StepTimeRequest)(nil),          // 20: holdfast.v1.StepTimeRequest
+	(*StepTimeResponse)(nil),         // 21: holdfast.v1.StepTimeResponse
+	(*RecoverResponse)(nil),          // 22: holdfast.v1.RecoverResponse
+	(*PendingBlock)(nil),             // 23: holdfast.v1.PendingBlock
+	(*PendingBlocks)(nil),            // 24: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
-	22, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
+	23, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
 	3,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
 	4,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
 	3,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	12, // 4: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
-	15, // 5: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
-	1,  // 6: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	5,  // 7: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	19, // 8: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
-	7,  // 9: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	9,  // 10: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	11, // 11: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	13, // 12: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
-	16, // 13: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	17, // 14: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
-	23, // 15: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	2,  // 16: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	6,  // 17: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	20, // 18: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
-	8,  // 19: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	10, // 20: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	15, // 21: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	14, // 22: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
-	21, // 23: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	18, // 24: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
-	0,  // 25: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
-	16, // [16:26] is the sub-list for method output_type
-	6,  // [6:16] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 4: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
+	12, // 5: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
+	16, // 6: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
+	1,  // 7: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	5,  // 8: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	20, // 9: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
+	7,  // 10: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	9,  // 11: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	11, // 12: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	14, // 13: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
+	17, // 14: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	18, // 15: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
+	24, // 16: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 17: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	6,  // 18: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	21, // 19: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
+	8,  // 20: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	10, // 21: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	16, // 22: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	15, // 23: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
+	22, // 24: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	19, // 25: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
+	0,  // 26: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	17, // [17:27] is the sub-list for method output_type
+	7,  // [7:17] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_cluster_proto_init() }
@@ -1908,14 +2037,14 @@ func file_holdfast_v1_api_cluster_proto_init() {
 		return
 	}
 	file_holdfast_v1_block_proto_init()
-	file_holdfast_v1_api_cluster_proto_msgTypes[15].OneofWrappers = []any{}
+	file_holdfast_v1_api_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_cluster_proto_rawDesc), len(file_holdfast_v1_api_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -721,7 +721,7 @@ func (x *EnrollmentGrant) GetOidcClient() *OidcClient {
 type ExplainRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	// If empty, only the steps that concern the device are checked.
+	// A service's name, or a destination as [udp://]HOST:PORT. If empty, all of the identity's services are checked.
 	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	MinIndex      uint64 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -795,9 +795,15 @@ type ExplainResponse struct {
 	Cause    string `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
 	NextStep string `protobuf:"bytes,8,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	// Absent if the identity does not exist.
-	Device        *DeviceStatus `protobuf:"bytes,9,opt,name=device,proto3" json:"device,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Device  *DeviceStatus `protobuf:"bytes,9,opt,name=device,proto3" json:"device,omitempty"`
+	Verdict *Verdict      `protobuf:"bytes,10,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The name of the service that was checked, if there is one.
+	Service string `protobuf:"bytes,11,opt,name=service,proto3" json:"service,omitempty"`
+	// With no service in the request: those granted to the identity that it cannot reach, and those denied to it in the last hour.
+	UnreachableServices []string `protobuf:"bytes,12,rep,name=unreachable_services,json=unreachableServices,proto3" json:"unreachable_services,omitempty"`
+	DeniedServices      []string `protobuf:"bytes,13,rep,name=denied_services,json=deniedServices,proto3" json:"denied_services,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExplainResponse) Reset() {
@@ -893,9 +899,37 @@ func (x *ExplainResponse) GetDevice() *DeviceStatus {
 	return nil
 }
 
+func (x *ExplainResponse) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *ExplainResponse) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ExplainResponse) GetUnreachableServices() []string {
+	if x != nil {
+		return x.UnreachableServices
+	}
+	return nil
+}
+
+func (x *ExplainResponse) GetDeniedServices() []string {
+	if x != nil {
+		return x.DeniedServices
+	}
+	return nil
+}
+
 type ExplainStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// identity, service, policy, router, presence, session, terminator, path or lease.
+	// identity, service, policy, router, presence, session, terminator, path, services or lease.
 	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Passed bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -1169,7 +1203,7 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1b\n" +
-	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xb5\x02\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xdb\x03\n" +
 	"\x0fExplainResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1181,7 +1215,12 @@ const file_holdfast_v1_api_config_proto_rawDesc = "" +
 	"\x05steps\x18\x06 \x03(\v2\x18.holdfast.v1.ExplainStepR\x05steps\x12\x14\n" +
 	"\x05cause\x18\a \x01(\tR\x05cause\x12\x1b\n" +
 	"\tnext_step\x18\b \x01(\tR\bnextStep\x121\n" +
-	"\x06device\x18\t \x01(\v2\x19.holdfast.v1.DeviceStatusR\x06device\"\x84\x01\n" +
+	"\x06device\x18\t \x01(\v2\x19.holdfast.v1.DeviceStatusR\x06device\x12.\n" +
+	"\averdict\x18\n" +
+	" \x01(\v2\x14.holdfast.v1.VerdictR\averdict\x12\x18\n" +
+	"\aservice\x18\v \x01(\tR\aservice\x121\n" +
+	"\x14unreachable_services\x18\f \x03(\tR\x13unreachableServices\x12'\n" +
+	"\x0fdenied_services\x18\r \x03(\tR\x0edeniedServices\"\x84\x01\n" +
 	"\vExplainStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
@@ -1244,6 +1283,7 @@ var file_holdfast_v1_api_config_proto_goTypes = []any{
 	(*EnrollmentKey)(nil),            // 20: holdfast.v1.EnrollmentKey
 	(*OidcClient)(nil),               // 21: holdfast.v1.OidcClient
 	(*DeviceStatus)(nil),             // 22: holdfast.v1.DeviceStatus
+	(*Verdict)(nil),                  // 23: holdfast.v1.Verdict
 }
 var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	14, // 0: holdfast.v1.ApplyRequest.transaction:type_name -> holdfast.v1.Transaction
@@ -1256,23 +1296,24 @@ var file_holdfast_v1_api_config_proto_depIdxs = []int32{
 	21, // 7: holdfast.v1.EnrollmentGrant.oidc_client:type_name -> holdfast.v1.OidcClient
 	11, // 8: holdfast.v1.ExplainResponse.steps:type_name -> holdfast.v1.ExplainStep
 	22, // 9: holdfast.v1.ExplainResponse.device:type_name -> holdfast.v1.DeviceStatus
-	0,  // 10: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
-	2,  // 11: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
-	4,  // 12: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
-	6,  // 13: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
-	9,  // 14: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
-	12, // 15: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
-	1,  // 16: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 17: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
-	5,  // 18: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
-	7,  // 19: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
-	10, // 20: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
-	13, // 21: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 10: holdfast.v1.ExplainResponse.verdict:type_name -> holdfast.v1.Verdict
+	0,  // 11: holdfast.v1.ConfigService.Apply:input_type -> holdfast.v1.ApplyRequest
+	2,  // 12: holdfast.v1.ConfigService.ResolveRequest:input_type -> holdfast.v1.ResolveRequestRequest
+	4,  // 13: holdfast.v1.ConfigService.List:input_type -> holdfast.v1.ListRequest
+	6,  // 14: holdfast.v1.ConfigService.CreateEnrollment:input_type -> holdfast.v1.CreateEnrollmentRequest
+	9,  // 15: holdfast.v1.ConfigService.Explain:input_type -> holdfast.v1.ExplainRequest
+	12, // 16: holdfast.v1.ConfigService.Block:input_type -> holdfast.v1.BlockRequest
+	1,  // 17: holdfast.v1.ConfigService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 18: holdfast.v1.ConfigService.ResolveRequest:output_type -> holdfast.v1.ResolveRequestResponse
+	5,  // 19: holdfast.v1.ConfigService.List:output_type -> holdfast.v1.ListResponse
+	7,  // 20: holdfast.v1.ConfigService.CreateEnrollment:output_type -> holdfast.v1.CreateEnrollmentResponse
+	10, // 21: holdfast.v1.ConfigService.Explain:output_type -> holdfast.v1.ExplainResponse
+	13, // 22: holdfast.v1.ConfigService.Block:output_type -> holdfast.v1.BlockResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_config_proto_init() }

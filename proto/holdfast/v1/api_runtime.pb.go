@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Severity int32
+
+const (
+	Severity_SEVERITY_UNSPECIFIED Severity = 0
+	Severity_SEVERITY_GOOD        Severity = 1
+	Severity_SEVERITY_WARNING     Severity = 2
+	Severity_SEVERITY_CRITICAL    Severity = 3
+)
+
+// Enum value maps for Severity.
+var (
+	Severity_name = map[int32]string{
+		0: "SEVERITY_UNSPECIFIED",
+		1: "SEVERITY_GOOD",
+		2: "SEVERITY_WARNING",
+		3: "SEVERITY_CRITICAL",
+	}
+	Severity_value = map[string]int32{
+		"SEVERITY_UNSPECIFIED": 0,
+		"SEVERITY_GOOD":        1,
+		"SEVERITY_WARNING":     2,
+		"SEVERITY_CRITICAL":    3,
+	}
+)
+
+func (x Severity) Enum() *Severity {
+	p := new(Severity)
+	*p = x
+	return p
+}
+
+func (x Severity) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Severity) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_v1_api_runtime_proto_enumTypes[0].Descriptor()
+}
+
+func (Severity) Type() protoreflect.EnumType {
+	return &file_holdfast_v1_api_runtime_proto_enumTypes[0]
+}
+
+func (x Severity) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Severity.Descriptor instead.
+func (Severity) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{0}
+}
+
 type ListRuntimeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only the item with this name (for a circuit, this ID).
@@ -170,8 +222,13 @@ type RouterStatus struct {
 	LastSeenMs int64 `protobuf:"varint,8,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
 	// Where a second process with the router's key was refused in the last minute.
 	DuplicateAddress string `protobuf:"bytes,9,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The router's last report, or 0 if it is not connected. cpu_percent is a share of the processors that it can use.
+	CpuPercent   uint32 `protobuf:"varint,10,opt,name=cpu_percent,json=cpuPercent,proto3" json:"cpu_percent,omitempty"`
+	QueueDelayMs uint32 `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
+	// online, degraded, cut off, offline, incompatible version or not enrolled.
+	State         string `protobuf:"bytes,12,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouterStatus) Reset() {
@@ -267,6 +324,432 @@ func (x *RouterStatus) GetDuplicateAddress() string {
 	return ""
 }
 
+func (x *RouterStatus) GetCpuPercent() uint32 {
+	if x != nil {
+		return x.CpuPercent
+	}
+	return 0
+}
+
+func (x *RouterStatus) GetQueueDelayMs() uint32 {
+	if x != nil {
+		return x.QueueDelayMs
+	}
+	return 0
+}
+
+func (x *RouterStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+// Verdict is a controller's judgment, which every client shows as it is.
+type Verdict struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Severity Severity               `protobuf:"varint,1,opt,name=severity,proto3,enum=holdfast.v1.Severity" json:"severity,omitempty"`
+	Headline string                 `protobuf:"bytes,2,opt,name=headline,proto3" json:"headline,omitempty"`
+	// Both may be empty. Text between backticks is a command or a name.
+	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	NextStep      string `protobuf:"bytes,4,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Verdict) GetSeverity() Severity {
+	if x != nil {
+		return x.Severity
+	}
+	return Severity_SEVERITY_UNSPECIFIED
+}
+
+func (x *Verdict) GetHeadline() string {
+	if x != nil {
+		return x.Headline
+	}
+	return ""
+}
+
+func (x *Verdict) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Verdict) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+// PredictLossRequest describes one loss: the controllers, routers and hosts of regions, and routers. If both are
+// empty, each region is tried twice: its controllers and transit routers, and all of it.
+type PredictLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	Routers       []string               `protobuf:"bytes,2,rep,name=routers,proto3" json:"routers,omitempty"`
+	MinIndex      uint64                 `protobuf:"varint,3,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PredictLossRequest) Reset() {
+	*x = PredictLossRequest{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PredictLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PredictLossRequest) ProtoMessage() {}
+
+func (x *PredictLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PredictLossRequest.ProtoReflect.Descriptor instead.
+func (*PredictLossRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PredictLossRequest) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *PredictLossRequest) GetRouters() []string {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
+}
+
+func (x *PredictLossRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+type PredictLossResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Controller string                 `protobuf:"bytes,2,opt,name=controller,proto3" json:"controller,omitempty"`
+	Items      []*LossPrediction      `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// The routers that the controller knows to be online.
+	OnlineRouterCount uint32 `protobuf:"varint,4,opt,name=online_router_count,json=onlineRouterCount,proto3" json:"online_router_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PredictLossResponse) Reset() {
+	*x = PredictLossResponse{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PredictLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PredictLossResponse) ProtoMessage() {}
+
+func (x *PredictLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PredictLossResponse.ProtoReflect.Descriptor instead.
+func (*PredictLossResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PredictLossResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PredictLossResponse) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *PredictLossResponse) GetItems() []*LossPrediction {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *PredictLossResponse) GetOnlineRouterCount() uint32 {
+	if x != nil {
+		return x.OnlineRouterCount
+	}
+	return 0
+}
+
+// LossPrediction omits what is offline or cut off already.
+type LossPrediction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Loss  string                 `protobuf:"bytes,1,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Whether a majority of the voters would be reachable.
+	KeepsQuorum bool `protobuf:"varint,2,opt,name=keeps_quorum,json=keepsQuorum,proto3" json:"keeps_quorum,omitempty"`
+	// Surviving routers with no path to the largest group of transit routers.
+	CutOffRouters []string `protobuf:"bytes,3,rep,name=cut_off_routers,json=cutOffRouters,proto3" json:"cut_off_routers,omitempty"`
+	// Services whose every host uses only lost or cut-off routers.
+	LostServices []string `protobuf:"bytes,4,rep,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"`
+	// Devices that are connected only to lost or cut-off routers.
+	DisplacedDeviceCount uint32 `protobuf:"varint,5,opt,name=displaced_device_count,json=displacedDeviceCount,proto3" json:"displaced_device_count,omitempty"`
+	// Surviving routers whose CPU use would reach 80%. It is an estimate.
+	SaturatedRouters []string `protobuf:"bytes,6,rep,name=saturated_routers,json=saturatedRouters,proto3" json:"saturated_routers,omitempty"`
+	// Those displaced devices that may use no other router.
+	StrandedDeviceCount uint32 `protobuf:"varint,7,opt,name=stranded_device_count,json=strandedDeviceCount,proto3" json:"stranded_device_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LossPrediction) Reset() {
+	*x = LossPrediction{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossPrediction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossPrediction) ProtoMessage() {}
+
+func (x *LossPrediction) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossPrediction.ProtoReflect.Descriptor instead.
+func (*LossPrediction) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LossPrediction) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
+func (x *LossPrediction) GetKeepsQuorum() bool {
+	if x != nil {
+		return x.KeepsQuorum
+	}
+	return false
+}
+
+func (x *LossPrediction) GetCutOffRouters() []string {
+	if x != nil {
+		return x.CutOffRouters
+	}
+	return nil
+}
+
+func (x *LossPrediction) GetLostServices() []string {
+	if x != nil {
+		return x.LostServices
+	}
+	return nil
+}
+
+func (x *LossPrediction) GetDisplacedDeviceCount() uint32 {
+	if x != nil {
+		return x.DisplacedDeviceCount
+	}
+	return 0
+}
+
+func (x *LossPrediction) GetSaturatedRouters() []string {
+	if x != nil {
+		return x.SaturatedRouters
+	}
+	return nil
+}
+
+func (x *LossPrediction) GetStrandedDeviceCount() uint32 {
+	if x != nil {
+		return x.StrandedDeviceCount
+	}
+	return 0
+}
+
+type ListUnrenewedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnrenewedRequest) Reset() {
+	*x = ListUnrenewedRequest{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnrenewedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnrenewedRequest) ProtoMessage() {}
+
+func (x *ListUnrenewedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnrenewedRequest.ProtoReflect.Descriptor instead.
+func (*ListUnrenewedRequest) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListUnrenewedRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+type ListUnrenewedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// In name order. A blocked identity is omitted.
+	Identities    []string `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
+	Routers       []string `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnrenewedResponse) Reset() {
+	*x = ListUnrenewedResponse{}
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnrenewedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnrenewedResponse) ProtoMessage() {}
+
+func (x *ListUnrenewedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnrenewedResponse.ProtoReflect.Descriptor instead.
+func (*ListUnrenewedResponse) Descriptor() ([]byte, []int) {
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListUnrenewedResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ListUnrenewedResponse) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+func (x *ListUnrenewedResponse) GetRouters() []string {
+	if x != nil {
+		return x.Routers
+	}
+	return nil
+}
+
 type ListDevicesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only this identity.
@@ -286,7 +769,7 @@ type ListDevicesRequest struct {
 
 func (x *ListDevicesRequest) Reset() {
 	*x = ListDevicesRequest{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +781,7 @@ func (x *ListDevicesRequest) String() string {
 func (*ListDevicesRequest) ProtoMessage() {}
 
 func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[3]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +794,7 @@ func (x *ListDevicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesRequest.ProtoReflect.Descriptor instead.
 func (*ListDevicesRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListDevicesRequest) GetName() string {
@@ -367,7 +850,7 @@ type ListDevicesResponse struct {
 
 func (x *ListDevicesResponse) Reset() {
 	*x = ListDevicesResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +862,7 @@ func (x *ListDevicesResponse) String() string {
 func (*ListDevicesResponse) ProtoMessage() {}
 
 func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[4]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +875,7 @@ func (x *ListDevicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDevicesResponse.ProtoReflect.Descriptor instead.
 func (*ListDevicesResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListDevicesResponse) GetIndex() uint64 {
@@ -441,7 +924,7 @@ type DeviceStatus struct {
 
 func (x *DeviceStatus) Reset() {
 	*x = DeviceStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +936,7 @@ func (x *DeviceStatus) String() string {
 func (*DeviceStatus) ProtoMessage() {}
 
 func (x *DeviceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[5]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +949,7 @@ func (x *DeviceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceStatus.ProtoReflect.Descriptor instead.
 func (*DeviceStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeviceStatus) GetName() string {
@@ -543,7 +1026,7 @@ type ListTerminatorsResponse struct {
 
 func (x *ListTerminatorsResponse) Reset() {
 	*x = ListTerminatorsResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +1038,7 @@ func (x *ListTerminatorsResponse) String() string {
 func (*ListTerminatorsResponse) ProtoMessage() {}
 
 func (x *ListTerminatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[6]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +1051,7 @@ func (x *ListTerminatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTerminatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListTerminatorsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTerminatorsResponse) GetIndex() uint64 {
@@ -605,17 +1088,19 @@ type TerminatorStatus struct {
 	Target string `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	Online bool   `protobuf:"varint,7,opt,name=online,proto3" json:"online,omitempty"`
 	// Whether the terminator has no committed record yet.
-	Provisional   bool       `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	Cost          uint32     `protobuf:"varint,9,opt,name=cost,proto3" json:"cost,omitempty"`
-	Precedence    Precedence `protobuf:"varint,10,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
-	Disabled      bool       `protobuf:"varint,11,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	Provisional bool       `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Cost        uint32     `protobuf:"varint,9,opt,name=cost,proto3" json:"cost,omitempty"`
+	Precedence  Precedence `protobuf:"varint,10,opt,name=precedence,proto3,enum=holdfast.v1.Precedence" json:"precedence,omitempty"`
+	Disabled    bool       `protobuf:"varint,11,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// Whether it is online at a router that has no path to the transit routers.
+	CutOff        bool `protobuf:"varint,12,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TerminatorStatus) Reset() {
 	*x = TerminatorStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +1112,7 @@ func (x *TerminatorStatus) String() string {
 func (*TerminatorStatus) ProtoMessage() {}
 
 func (x *TerminatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[7]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +1125,7 @@ func (x *TerminatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TerminatorStatus.ProtoReflect.Descriptor instead.
 func (*TerminatorStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TerminatorStatus) GetName() string {
@@ -720,6 +1205,13 @@ func (x *TerminatorStatus) GetDisabled() bool {
 	return false
 }
 
+func (x *TerminatorStatus) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 type ListLinksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -731,7 +1223,7 @@ type ListLinksResponse struct {
 
 func (x *ListLinksResponse) Reset() {
 	*x = ListLinksResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +1235,7 @@ func (x *ListLinksResponse) String() string {
 func (*ListLinksResponse) ProtoMessage() {}
 
 func (x *ListLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[8]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +1248,7 @@ func (x *ListLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLinksResponse.ProtoReflect.Descriptor instead.
 func (*ListLinksResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLinksResponse) GetIndex() uint64 {
@@ -794,7 +1286,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +1298,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[9]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +1311,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkStatus) GetName() string {
@@ -868,7 +1360,7 @@ type ListCircuitsResponse struct {
 
 func (x *ListCircuitsResponse) Reset() {
 	*x = ListCircuitsResponse{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1372,7 @@ func (x *ListCircuitsResponse) String() string {
 func (*ListCircuitsResponse) ProtoMessage() {}
 
 func (x *ListCircuitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[10]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1385,7 @@ func (x *ListCircuitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCircuitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCircuitsResponse) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListCircuitsResponse) GetIndex() uint64 {
@@ -935,7 +1427,7 @@ type CircuitStatus struct {
 
 func (x *CircuitStatus) Reset() {
 	*x = CircuitStatus{}
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1439,7 @@ func (x *CircuitStatus) String() string {
 func (*CircuitStatus) ProtoMessage() {}
 
 func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[11]
+	mi := &file_holdfast_v1_api_runtime_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1452,7 @@ func (x *CircuitStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitStatus.ProtoReflect.Descriptor instead.
 func (*CircuitStatus) Descriptor() ([]byte, []int) {
-	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_v1_api_runtime_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CircuitStatus) GetId() string {
@@ -1025,7 +1517,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x13ListRoutersResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x123\n" +
 	"\arouters\x18\x02 \x03(\v2\x19.holdfast.v1.RouterStatusR\arouters\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xbc\x02\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\x99\x03\n" +
 	"\fRouterStatus\x12+\n" +
 	"\x06router\x18\x01 \x01(\v2\x13.holdfast.v1.RouterR\x06router\x12\x16\n" +
 	"\x06online\x18\x02 \x01(\bR\x06online\x12\x1c\n" +
@@ -1036,7 +1528,44 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\aversion\x18\a \x01(\tR\aversion\x12 \n" +
 	"\flast_seen_ms\x18\b \x01(\x03R\n" +
 	"lastSeenMs\x12+\n" +
-	"\x11duplicate_address\x18\t \x01(\tR\x10duplicateAddress\"\xad\x01\n" +
+	"\x11duplicate_address\x18\t \x01(\tR\x10duplicateAddress\x12\x1f\n" +
+	"\vcpu_percent\x18\n" +
+	" \x01(\rR\n" +
+	"cpuPercent\x12$\n" +
+	"\x0equeue_delay_ms\x18\v \x01(\rR\fqueueDelayMs\x12\x14\n" +
+	"\x05state\x18\f \x01(\tR\x05state\"\x8d\x01\n" +
+	"\aVerdict\x121\n" +
+	"\bseverity\x18\x01 \x01(\x0e2\x15.holdfast.v1.SeverityR\bseverity\x12\x1a\n" +
+	"\bheadline\x18\x02 \x01(\tR\bheadline\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1b\n" +
+	"\tnext_step\x18\x04 \x01(\tR\bnextStep\"e\n" +
+	"\x12PredictLossRequest\x12\x18\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\x12\x18\n" +
+	"\arouters\x18\x02 \x03(\tR\arouters\x12\x1b\n" +
+	"\tmin_index\x18\x03 \x01(\x04R\bminIndex\"\xae\x01\n" +
+	"\x13PredictLossResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x02 \x01(\tR\n" +
+	"controller\x121\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.holdfast.v1.LossPredictionR\x05items\x12.\n" +
+	"\x13online_router_count\x18\x04 \x01(\rR\x11onlineRouterCount\"\xab\x02\n" +
+	"\x0eLossPrediction\x12\x12\n" +
+	"\x04loss\x18\x01 \x01(\tR\x04loss\x12!\n" +
+	"\fkeeps_quorum\x18\x02 \x01(\bR\vkeepsQuorum\x12&\n" +
+	"\x0fcut_off_routers\x18\x03 \x03(\tR\rcutOffRouters\x12#\n" +
+	"\rlost_services\x18\x04 \x03(\tR\flostServices\x124\n" +
+	"\x16displaced_device_count\x18\x05 \x01(\rR\x14displacedDeviceCount\x12+\n" +
+	"\x11saturated_routers\x18\x06 \x03(\tR\x10saturatedRouters\x122\n" +
+	"\x15stranded_device_count\x18\a \x01(\rR\x13strandedDeviceCount\"3\n" +
+	"\x14ListUnrenewedRequest\x12\x1b\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\"g\n" +
+	"\x15ListUnrenewedResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x02 \x03(\tR\n" +
+	"identities\x12\x18\n" +
+	"\arouters\x18\x03 \x03(\tR\arouters\"\xad\x01\n" +
 	"\x12ListDevicesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\"\n" +
@@ -1063,7 +1592,7 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x17ListTerminatorsResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12?\n" +
 	"\vterminators\x18\x02 \x03(\v2\x1d.holdfast.v1.TerminatorStatusR\vterminators\x12\x1c\n" +
-	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xc3\x02\n" +
+	"\ttruncated\x18\x03 \x01(\bR\ttruncated\"\xdc\x02\n" +
 	"\x10TerminatorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -1078,7 +1607,8 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"precedence\x18\n" +
 	" \x01(\x0e2\x17.holdfast.v1.PrecedenceR\n" +
 	"precedence\x12\x1a\n" +
-	"\bdisabled\x18\v \x01(\bR\bdisabled\"v\n" +
+	"\bdisabled\x18\v \x01(\bR\bdisabled\x12\x17\n" +
+	"\acut_off\x18\f \x01(\bR\x06cutOff\"v\n" +
 	"\x11ListLinksResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.holdfast.v1.LinkStatusR\x05links\x12\x1c\n" +
@@ -1101,7 +1631,12 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04path\x18\x05 \x03(\tR\x04path\x12\x1a\n" +
 	"\bidentity\x18\x06 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04host\x18\a \x01(\tR\x04host2\xb0\x03\n" +
+	"\x04host\x18\a \x01(\tR\x04host*d\n" +
+	"\bSeverity\x12\x18\n" +
+	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSEVERITY_GOOD\x10\x01\x12\x14\n" +
+	"\x10SEVERITY_WARNING\x10\x02\x12\x15\n" +
+	"\x11SEVERITY_CRITICAL\x10\x032\xb0\x03\n" +
 	"\x0eRuntimeService\x12P\n" +
 	"\vListRouters\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a .holdfast.v1.ListRoutersResponse\x12X\n" +
 	"\x0fListTerminators\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a$.holdfast.v1.ListTerminatorsResponse\x12L\n" +
@@ -1121,46 +1656,56 @@ func file_holdfast_v1_api_runtime_proto_rawDescGZIP() []byte {
 	return file_holdfast_v1_api_runtime_proto_rawDescData
 }
 
-var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_holdfast_v1_api_runtime_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_holdfast_v1_api_runtime_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_holdfast_v1_api_runtime_proto_goTypes = []any{
-	(*ListRuntimeRequest)(nil),      // 0: holdfast.v1.ListRuntimeRequest
-	(*ListRoutersResponse)(nil),     // 1: holdfast.v1.ListRoutersResponse
-	(*RouterStatus)(nil),            // 2: holdfast.v1.RouterStatus
-	(*ListDevicesRequest)(nil),      // 3: holdfast.v1.ListDevicesRequest
-	(*ListDevicesResponse)(nil),     // 4: holdfast.v1.ListDevicesResponse
-	(*DeviceStatus)(nil),            // 5: holdfast.v1.DeviceStatus
-	(*ListTerminatorsResponse)(nil), // 6: holdfast.v1.ListTerminatorsResponse
-	(*TerminatorStatus)(nil),        // 7: holdfast.v1.TerminatorStatus
-	(*ListLinksResponse)(nil),       // 8: holdfast.v1.ListLinksResponse
-	(*LinkStatus)(nil),              // 9: holdfast.v1.LinkStatus
-	(*ListCircuitsResponse)(nil),    // 10: holdfast.v1.ListCircuitsResponse
-	(*CircuitStatus)(nil),           // 11: holdfast.v1.CircuitStatus
-	(*Router)(nil),                  // 12: holdfast.v1.Router
-	(Precedence)(0),                 // 13: holdfast.v1.Precedence
+	(Severity)(0),                   // 0: holdfast.v1.Severity
+	(*ListRuntimeRequest)(nil),      // 1: holdfast.v1.ListRuntimeRequest
+	(*ListRoutersResponse)(nil),     // 2: holdfast.v1.ListRoutersResponse
+	(*RouterStatus)(nil),            // 3: holdfast.v1.RouterStatus
+	(*Verdict)(nil),                 // 4: holdfast.v1.Verdict
+	(*PredictLossRequest)(nil),      // 5: holdfast.v1.PredictLossRequest
+	(*PredictLossResponse)(nil),     // 6: holdfast.v1.PredictLossResponse
+	(*LossPrediction)(nil),          // 7: holdfast.v1.LossPrediction
+	(*ListUnrenewedRequest)(nil),    // 8: holdfast.v1.ListUnrenewedRequest
+	(*ListUnrenewedResponse)(nil),   // 9: holdfast.v1.ListUnrenewedResponse
+	(*ListDevicesRequest)(nil),      // 10: holdfast.v1.ListDevicesRequest
+	(*ListDevicesResponse)(nil),     // 11: holdfast.v1.ListDevicesResponse
+	(*DeviceStatus)(nil),            // 12: holdfast.v1.DeviceStatus
+	(*ListTerminatorsResponse)(nil), // 13: holdfast.v1.ListTerminatorsResponse
+	(*TerminatorStatus)(nil),        // 14: holdfast.v1.TerminatorStatus
+	(*ListLinksResponse)(nil),       // 15: holdfast.v1.ListLinksResponse
+	(*LinkStatus)(nil),              // 16: holdfast.v1.LinkStatus
+	(*ListCircuitsResponse)(nil),    // 17: holdfast.v1.ListCircuitsResponse
+	(*CircuitStatus)(nil),           // 18: holdfast.v1.CircuitStatus
+	(*Router)(nil),                  // 19: holdfast.v1.Router
+	(Precedence)(0),                 // 20: holdfast.v1.Precedence
 }
 var file_holdfast_v1_api_runtime_proto_depIdxs = []int32{
-	2,  // 0: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
-	12, // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
-	5,  // 2: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
-	7,  // 3: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
-	13, // 4: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
-	9,  // 5: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
-	11, // 6: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
-	0,  // 7: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
-	0,  // 8: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
-	0,  // 9: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
-	0,  // 10: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
-	3,  // 11: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
-	1,  // 12: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
-	6,  // 13: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
-	8,  // 14: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
-	10, // 15: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
-	4,  // 16: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 0: holdfast.v1.ListRoutersResponse.routers:type_name -> holdfast.v1.RouterStatus
+	19, // 1: holdfast.v1.RouterStatus.router:type_name -> holdfast.v1.Router
+	0,  // 2: holdfast.v1.Verdict.severity:type_name -> holdfast.v1.Severity
+	7,  // 3: holdfast.v1.PredictLossResponse.items:type_name -> holdfast.v1.LossPrediction
+	12, // 4: holdfast.v1.ListDevicesResponse.devices:type_name -> holdfast.v1.DeviceStatus
+	14, // 5: holdfast.v1.ListTerminatorsResponse.terminators:type_name -> holdfast.v1.TerminatorStatus
+	20, // 6: holdfast.v1.TerminatorStatus.precedence:type_name -> holdfast.v1.Precedence
+	16, // 7: holdfast.v1.ListLinksResponse.links:type_name -> holdfast.v1.LinkStatus
+	18, // 8: holdfast.v1.ListCircuitsResponse.circuits:type_name -> holdfast.v1.CircuitStatus
+	1,  // 9: holdfast.v1.RuntimeService.ListRouters:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 10: holdfast.v1.RuntimeService.ListTerminators:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 11: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
+	1,  // 12: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
+	10, // 13: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
+	2,  // 14: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
+	13, // 15: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
+	15, // 16: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
+	17, // 17: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
+	11, // 18: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_runtime_proto_init() }
@@ -1174,13 +1719,14 @@ func file_holdfast_v1_api_runtime_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_v1_api_runtime_proto_rawDesc), len(file_holdfast_v1_api_runtime_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      1,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_holdfast_v1_api_runtime_proto_goTypes,
 		DependencyIndexes: file_holdfast_v1_api_runtime_proto_depIdxs,
+		EnumInfos:         file_holdfast_v1_api_runtime_proto_enumTypes,
 		MessageInfos:      file_holdfast_v1_api_runtime_proto_msgTypes,
 	}.Build()
 	File_holdfast_v1_api_runtime_proto = out.File

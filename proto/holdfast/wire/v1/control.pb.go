@@ -828,6 +828,10 @@ type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CircuitCount uint32                 `protobuf:"varint,1,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
 	DeviceCount  uint32                 `protobuf:"varint,2,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// The process's recent CPU time, as a share of the processors that it can use: 0 to 100.
+	CpuPercent uint32 `protobuf:"varint,3,opt,name=cpu_percent,json=cpuPercent,proto3" json:"cpu_percent,omitempty"`
+	// How long input has recently waited before it was handled.
+	QueueDelayMs uint32 `protobuf:"varint,4,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	// The ingress's ownership epoch. A controller deletes its records of a lesser one.
 	Epoch         uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -874,6 +878,20 @@ func (x *Heartbeat) GetCircuitCount() uint32 {
 func (x *Heartbeat) GetDeviceCount() uint32 {
 	if x != nil {
 		return x.DeviceCount
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetCpuPercent() uint32 {
+	if x != nil {
+		return x.CpuPercent
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetQueueDelayMs() uint32 {
+	if x != nil {
+		return x.QueueDelayMs
 	}
 	return 0
 }
@@ -2246,9 +2264,11 @@ type DeviceState struct {
 	// When the confirmed session ends, in cluster time, or 0.
 	SessionExpiryMs int64 `protobuf:"varint,6,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
 	// Cluster time at which the device was last heard.
-	LastSeenMs    int64 `protobuf:"varint,7,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSeenMs int64 `protobuf:"varint,7,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
+	// The end of the certificate that the device presented, or 0.
+	CertificateExpiryMs int64 `protobuf:"varint,8,opt,name=certificate_expiry_ms,json=certificateExpiryMs,proto3" json:"certificate_expiry_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DeviceState) Reset() {
@@ -2326,6 +2346,13 @@ func (x *DeviceState) GetSessionExpiryMs() int64 {
 func (x *DeviceState) GetLastSeenMs() int64 {
 	if x != nil {
 		return x.LastSeenMs
+	}
+	return 0
+}
+
+func (x *DeviceState) GetCertificateExpiryMs() int64 {
+	if x != nil {
+		return x.CertificateExpiryMs
 	}
 	return 0
 }
@@ -4805,10 +4832,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
 	"\awitness\x18\x05 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportR\awitness\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12#\n" +
-	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"i\n" +
+	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb0\x01\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
-	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x14\n" +
+	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
+	"\vcpu_percent\x18\x03 \x01(\rR\n" +
+	"cpuPercent\x12$\n" +
+	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
 	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\x8a\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -4934,7 +4964,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"isDraining\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
-	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xf4\x01\n" +
+	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xa8\x02\n" +
 	"\vDeviceState\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -4945,7 +4975,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12*\n" +
 	"\x11session_expiry_ms\x18\x06 \x01(\x03R\x0fsessionExpiryMs\x12 \n" +
 	"\flast_seen_ms\x18\a \x01(\x03R\n" +
-	"lastSeenMs\"|\n" +
+	"lastSeenMs\x122\n" +
+	"\x15certificate_expiry_ms\x18\b \x01(\x03R\x13certificateExpiryMs\"|\n" +
 	"\x06Device\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +

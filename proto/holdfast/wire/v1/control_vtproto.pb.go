@@ -430,6 +430,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.CircuitCount = m.CircuitCount
 	r.DeviceCount = m.DeviceCount
+	r.CpuPercent = m.CpuPercent
+	r.QueueDelayMs = m.QueueDelayMs
 	r.Epoch = m.Epoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -924,6 +926,7 @@ func (m *DeviceState) CloneVT() *DeviceState {
 	r.Version = m.Version
 	r.SessionExpiryMs = m.SessionExpiryMs
 	r.LastSeenMs = m.LastSeenMs
+	r.CertificateExpiryMs = m.CertificateExpiryMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2868,6 +2871,12 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.DeviceCount != that.DeviceCount {
 		return false
 	}
+	if this.CpuPercent != that.CpuPercent {
+		return false
+	}
+	if this.QueueDelayMs != that.QueueDelayMs {
+		return false
+	}
 	if this.Epoch != that.Epoch {
 		return false
 	}
@@ -3614,6 +3623,9 @@ func (this *DeviceState) EqualVT(that *DeviceState) bool {
 		return false
 	}
 	if this.LastSeenMs != that.LastSeenMs {
+		return false
+	}
+	if this.CertificateExpiryMs != that.CertificateExpiryMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5993,6 +6005,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.QueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.CpuPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuPercent))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.DeviceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceCount))
 		i--
@@ -7333,6 +7355,11 @@ func (m *DeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CertificateExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LastSeenMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSeenMs))
@@ -10267,6 +10294,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.DeviceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceCount))
 	}
+	if m.CpuPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuPercent))
+	}
+	if m.QueueDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
+	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
@@ -10812,6 +10845,9 @@ func (m *DeviceState) SizeVT() (n int) {
 	}
 	if m.LastSeenMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSeenMs))
+	}
+	if m.CertificateExpiryMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13662,6 +13698,44 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeviceCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuPercent", wireType)
+			}
+			m.CpuPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+			}
+			m.QueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17288,6 +17362,25 @@ func (m *DeviceState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSeenMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiryMs", wireType)
+			}
+			m.CertificateExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertificateExpiryMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
