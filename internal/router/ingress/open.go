@@ -63,6 +63,10 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 		client.resumedBindings[binding] = struct{}{}
 	}
 	client.session.minIndex = max(client.session.minIndex, request.MinIndex)
+	if !request.SkipCache && t.lacksOnlyConfirmation(client, t.servicesByName[request.Service]) {
+		t.awaitConfirmation(now, client, func(now clock.Instant) { t.Resolve(now, client, request, reply) })
+		return
+	}
 	cached := t.findUsableTicket(client, t.servicesByName[request.Service])
 	if cached != nil && !request.SkipCache && !t.isCacheOff && t.canOffer(now, cached, binding) {
 		reply(t.newOffer(now, client, cached), nil)

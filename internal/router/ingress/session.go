@@ -29,6 +29,8 @@ type session struct {
 	token string
 	// hasNewToken says that no controller has seen token on this connection.
 	hasNewToken bool
+	// firstCheck holds the requests that wait for the first confirmation of token.
+	firstCheck firstCheck
 	// expiryMs is when the last confirmed token expires, and confirmedUntilMs the confirming controller's limit.
 	expiryMs, confirmedUntilMs int64
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
@@ -92,6 +94,7 @@ func (t *Ingress) Present(now clock.Instant, client *Client, sessionToken string
 	}
 	client.session.token = sessionToken
 	client.session.hasNewToken = true
+	client.session.firstCheck.isRequested = false
 	if client.spendRequest(now) == nil {
 		// A dial that follows at once confirms the session too.
 		t.sessionChecks.Add(client, now.Add(protocol.ReportInterval/4))
@@ -149,19 +152,21 @@ func (t *Ingress) newSessionBatcher() *controllers.Batcher[*Client] {
 		IsLive: func(client *Client) bool {
 			return !client.isDetached && (client.session.hasNewToken || client.session.services != nil)
 		},
-		NewRequest: func(clients []*Client) *wirev1.RouterMessage {
-			request := new(wirev1.ConfirmRequest)
-			for _, client := range clients {
-				check := &wirev1.SessionCheck{Device: client.device, MinIndex: client.session.index}
-				if client.session.hasNewToken {
-					check.Token = client.session.token
-				}
-				request.Sessions = append(request.Sessions, check)
-			}
-			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: request}}
-		},
+		NewRequest:  newConfirmRequest,
 		HandleReply: t.handleConfirmReply,
 	})
+}
+
+func newConfirmRequest(clients []*Client) *wirev1.RouterMessage {
+	request := new(wirev1.ConfirmRequest)
+	for _, client := range clients {
+		check := &wirev1.SessionCheck{Device: client.device, MinIndex: client.session.index}
+		if client.session.hasNewToken {
+			check.Token = client.session.token
+		}
+		request.Sessions = append(request.Sessions, check)
+	}
+	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Confirm{Confirm: request}}
 }
 
 func (t *Ingress) handleConfirmReply(now clock.Instant, clients []*Client, message *wirev1.ControllerMessage) uint64 {
