@@ -43,8 +43,13 @@ func (c *Controller) startRecorder() error {
 	}
 	if maxSize > 0 {
 		directory := filepath.Join(config.DataDirectory, accessLogName)
+		_, statError := c.options.FS.Stat(directory)
 		if err := log.OpenStores(accesslog.Options{FS: c.options.FS, Directory: directory, MaxSize: maxSize, Logger: logger}); err != nil {
 			return fmt.Errorf("open the access log: %w", err)
+		}
+		// Only the first start of a new cluster's controller has state of epoch 0 and no log.
+		if statError != nil && (c.store.Current().Index() == 0 || c.node.Status().Epoch > 0) {
+			log.RecordGap(c.options.Credentials.Name, "started with no access log, so it holds no earlier record")
 		}
 	}
 	file := presence.File{Path: filepath.Join(config.DataDirectory, presenceName), ClusterID: c.options.Credentials.ClusterID, Logger: logger}
@@ -116,6 +121,13 @@ func (r *recorder) ObserveDisconnect(router ids.Router, silence time.Duration) {
 func (r *recorder) recordEvent(event gateway.AuditEvent) {
 	if event.RefusedIdentity != 0 {
 		r.devices.RecordRefusal(event.RefusedIdentity, apierror.ToProto(event.Err).Message)
+	}
+	if event.Kind == gateway.AuditRenewal {
+		r.devices.RecordRenewal(r.store.Current(), event.Identity, event.Router)
+		return
+	}
+	if event.Service != "" && errors.Is(event.Err, apierror.PermissionDenied) {
+		r.devices.RecordDenial(event.Identity, event.Service)
 	}
 	if !r.audit.HasReceiver(event.Kind) {
 		return

@@ -127,6 +127,9 @@ type Filter struct {
 	MinTimeMs int64
 	// AfterSequence is exclusive. MaxSequence is inclusive, and no bound if 0.
 	AfterSequence, MaxSequence uint64
+	// Unless BeforeTimeMs is 0, a record must precede this pair, ordered by time and then by sequence.
+	BeforeTimeMs   int64
+	BeforeSequence uint64
 }
 
 // Match returns the time of record, and whether f selects it.
@@ -138,5 +141,6 @@ func (f *Filter) Match(record Record) (timeMs int64, isMatch bool) {
 	hasSubject := f.Subject == ""
 	timeMs, eventType := record.scan(func(name []byte) { hasSubject = hasSubject || string(name) == f.Subject })
 	hasType := len(f.Types) == 0 || slices.ContainsFunc(f.Types, func(name string) bool { return name == string(eventType) })
-	return timeMs, timeMs >= f.MinTimeMs && (hasSubject && hasType || string(eventType) == TypeDropped)
+	isBefore := f.BeforeTimeMs == 0 || timeMs < f.BeforeTimeMs || timeMs == f.BeforeTimeMs && sequence < f.BeforeSequence
+	return timeMs, isBefore && timeMs >= f.MinTimeMs && (hasSubject && hasType || string(eventType) == TypeDropped)
 }

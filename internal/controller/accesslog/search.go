@@ -47,7 +47,8 @@ func listCandidates(stores []*Store, filter *Filter) (candidates []candidate) {
 		}
 	}
 	return slices.DeleteFunc(candidates, func(segment candidate) bool {
-		return segment.summary.MaxTimeMs < filter.MinTimeMs || segment.summary.MaxSequence <= filter.AfterSequence
+		return segment.summary.MaxTimeMs < filter.MinTimeMs || segment.summary.MaxSequence <= filter.AfterSequence ||
+			filter.BeforeTimeMs != 0 && segment.summary.MinTimeMs > filter.BeforeTimeMs
 	})
 }
 

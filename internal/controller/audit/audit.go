@@ -26,16 +26,18 @@ const (
 	TypeRecovery   = "recovery"
 	TypeBackup     = "backup"
 	TypeDropped    = accesslog.TypeDropped
+	// TypeGap says that the earlier records of the controller in Target are lost.
+	TypeGap = "gap"
 )
 
 var (
 	// Types lists every type of event.
 	Types = []string{
 		TypeCircuit, gateway.AuditLogin, TypeDenial, TypeWrite, TypeEnrollment, gateway.AuditTakeover, gateway.AuditRevocation,
-		TypeBlock, TypeBackup, TypeRecovery, TypeDropped,
+		TypeBlock, TypeBackup, TypeRecovery, TypeGap, TypeDropped,
 	}
 	// changeTypes are stored apart, so that no amount of traffic displaces them.
-	changeTypes = []string{TypeWrite, TypeEnrollment, TypeBlock, TypeBackup, TypeRecovery}
+	changeTypes = []string{TypeWrite, TypeEnrollment, TypeBlock, TypeBackup, TypeRecovery, TypeGap}
 )
 
 // Log is safe for concurrent use.

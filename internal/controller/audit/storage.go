@@ -160,9 +160,15 @@ type Query struct {
 // start of subscription. If that is nil, the query ends at the newest event.
 func (l *Log) NewQuery(filter *apiv1.AuditFilter, afterSequence uint64, subscription *Subscription) *Query {
 	query := &Query{log: l, limit: int(filter.GetLimit())}
-	query.filter = accesslog.Filter{Types: filter.GetTypes(), Subject: filter.GetSubject(), AfterSequence: afterSequence}
+	query.filter = accesslog.Filter{Types: filter.GetTypes(), Subject: filter.GetSubject(), AfterSequence: afterSequence, MinTimeMs: filter.GetFromMs()}
+	if before := filter.GetBefore(); before != nil {
+		query.filter.BeforeTimeMs, query.filter.BeforeSequence = before.TimeMs, before.Sequence
+		if l.controller < before.Controller {
+			query.filter.BeforeSequence++
+		}
+	}
 	if sinceMs := filter.GetSinceMs(); sinceMs != 0 {
-		query.filter.MinTimeMs = l.ReadTimeMs() - sinceMs
+		query.filter.MinTimeMs = max(query.filter.MinTimeMs, l.ReadTimeMs()-sinceMs)
 	}
 	if subscription != nil {
 		query.filter.MaxSequence = subscription.sequence

@@ -15,6 +15,8 @@ const (
 	AuditDenial     = "denial"
 	AuditTakeover   = "takeover"
 	AuditRevocation = "revocation"
+	// AuditRenewal concerns the certificate of Identity or, if that is empty, of Router.
+	AuditRenewal = "renewal"
 )
 
 const maxAuditedNameLength = 256
@@ -42,15 +44,18 @@ func (g *Gateway) emitAudit(event AuditEvent) {
 	}
 }
 
-// auditDecision reports logins and denials.
+// auditDecision reports logins, renewals, denials, and dials that found no host.
 func (g *Gateway) auditDecision(state *decision.State, kind operation, device *wirev1.Device, routerName, service string, err error) {
-	if err == nil && kind != operationLogin {
+	if err == nil && kind != operationLogin && kind != operationRenew {
 		return
 	}
 	event := AuditEvent{Kind: AuditDenial, Operation: operationNames[kind], Router: routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
 	case code == 0 && kind == operationLogin:
 		event.Kind = AuditLogin
+	case code == 0:
+		event.Kind = AuditRenewal
+	case kind == operationDial && (code == apierror.NoTerminator || code == apierror.NoPath):
 	case code != apierror.PermissionDenied && code != apierror.Unauthenticated:
 		return
 	}

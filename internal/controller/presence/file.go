@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"time"
 	"unique"
@@ -39,6 +40,8 @@ type fileHeader struct {
 	StartedAtMs int64
 	// RouterSeenMs holds when each router was last heard.
 	RouterSeenMs map[ids.Router]int64
+	// CertificateExpiriesMs is certificateTable.expiriesMs.
+	CertificateExpiriesMs map[Holder]int64
 }
 
 type savedAttachment struct {
@@ -48,6 +51,7 @@ type savedAttachment struct {
 	SourceAddress, Version                  string
 	SessionExpiryMs, LastSeenMs, ObservedMs int64
 	IsHeld                                  bool
+	CertificateExpiryMs                     int64
 }
 
 // File keeps a Table across restarts. Its loss costs only the last-seen times of devices that are offline.
@@ -87,6 +91,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startedAtMs = header.StartedAtMs
+	maps.Copy(t.certificates.expiriesMs, header.CertificateExpiriesMs)
 	for router, seenMs := range header.RouterSeenMs {
 		t.feeds[router] = &feed{router: router, endedAtMs: seenMs}
 	}
@@ -104,6 +109,7 @@ func (t *Table) decode(content []byte, clusterID string) error {
 			t.putAttachment(saved.Identity, saved.ObservedMs, attachment{
 				feed: t.feeds[saved.Router], keyPrefix: saved.KeyPrefix, isOnline: saved.IsHeld, reportedAtMs: saved.ObservedMs,
 				sourceAddress: newAddress(saved.SourceAddress), version: unique.Make(saved.Version), sessionExpiryMs: saved.SessionExpiryMs, lastSeenMs: saved.LastSeenMs,
+				certificateExpiryMs: saved.CertificateExpiryMs,
 			})
 		}
 	}
@@ -144,6 +150,7 @@ func (t *Table) save(ctx context.Context, file File) error {
 	if !isChanged {
 		return nil
 	}
+	header.CertificateExpiriesMs = t.certificates.copyExpiries()
 	var content bytes.Buffer
 	compressor, _ := zstd.NewWriter(&content, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	encoder := gob.NewEncoder(compressor)
@@ -171,7 +178,7 @@ func (t *Table) appendSaved(page []savedAttachment, start, end int, nowMs int64)
 			page = append(page, savedAttachment{
 				Identity: id, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
 				SourceAddress: found.sourceAddress.String(), Version: found.version.Value(),
-				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs,
+				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs, CertificateExpiryMs: found.certificateExpiryMs,
 			})
 		}
 	}

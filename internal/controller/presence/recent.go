@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,9 +12,11 @@ import (
 )
 
 const (
-	// retention is how long a Refusal or a Host is kept. It exceeds the longest lease.
+	// retention is how long a Refusal, a denial or a Host is kept. It exceeds the longest lease.
 	retention    = time.Hour
 	maxHostCount = 1 << 16
+	// maxDeniedServiceCount bounds the denials of one identity, which chooses their names.
+	maxDeniedServiceCount = 16
 )
 
 // Refusal is a login that failed although the configuration permits it: the cause is a certificate, a signature or an ID token.
@@ -35,6 +38,27 @@ func (t *Table) FindRefusal(identity ids.Identity) Refusal {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.refusals[identity]
+}
+
+// RecordDenial remembers that the named identity was denied service. At the limit it forgets the oldest denial.
+func (t *Table) RecordDenial(identity, service string) {
+	nowMs := t.readTimeMs()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.denials[identity] == nil {
+		t.denials[identity] = map[string]int64{}
+	}
+	timesMs := t.denials[identity]
+	if timesMs[sanitizeText(service)] = nowMs; len(timesMs) > maxDeniedServiceCount {
+		delete(timesMs, slices.MinFunc(slices.Collect(maps.Keys(timesMs)), func(a, b string) int { return cmp.Compare(timesMs[a], timesMs[b]) }))
+	}
+}
+
+// ListDeniedServices is sorted.
+func (t *Table) ListDeniedServices(identity string) []string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Sorted(maps.Keys(t.denials[identity]))
 }
 
 // Host is a bind that had no committed record when a router announced it. Without
@@ -73,5 +97,9 @@ func (t *Table) deleteExpired() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.refusals, func(_ ids.Identity, refusal Refusal) bool { return refusal.TimeMs < minTimeMs })
+	maps.DeleteFunc(t.denials, func(_ string, timesMs map[string]int64) bool {
+		maps.DeleteFunc(timesMs, func(_ string, timeMs int64) bool { return timeMs < minTimeMs })
+		return len(timesMs) == 0
+	})
 	maps.DeleteFunc(t.hosts, func(_ Host, timeMs int64) bool { return timeMs < minTimeMs })
 }

@@ -42,6 +42,7 @@ type attachment struct {
 	version                     unique.Handle[string]
 	sessionExpiryMs, lastSeenMs int64
 	reportedAtMs                int64
+	certificateExpiryMs         int64
 	isOnline                    bool
 }
 
@@ -68,9 +69,13 @@ type Table struct {
 	feeds    map[ids.Router]*feed
 	refusals map[ids.Identity]Refusal
 	hosts    map[Host]int64
+	// denials holds when an identity was last denied a service, by their names.
+	denials map[string]map[string]int64
 	// startedAtMs is when the records begin, or 0 before the first report.
 	startedAtMs int64
 	isChanged   bool
+
+	certificates certificateTable
 }
 
 // NewTable returns an empty Table.
@@ -78,6 +83,7 @@ func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
 		readTimeMs: readTimeMs, devices: attachmentLists{heads: map[ids.Identity]position{}},
 		feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{},
+		denials: map[string]map[string]int64{}, certificates: certificateTable{expiriesMs: map[Holder]int64{}},
 	}
 }
 
@@ -106,7 +112,7 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 		t.putAttachment(ids.Identity(state.IdentityId), nowMs, attachment{
 			feed: current, keyPrefix: state.KeyPrefix, isOnline: state.Online, reportedAtMs: nowMs,
 			sourceAddress: newAddress(state.SourceAddress), version: unique.Make(sanitizeText(state.Version)),
-			sessionExpiryMs: state.SessionExpiryMs, lastSeenMs: min(cmp.Or(max(state.LastSeenMs, 0), nowMs), nowMs),
+			certificateExpiryMs: state.CertificateExpiryMs, sessionExpiryMs: state.SessionExpiryMs, lastSeenMs: min(cmp.Or(max(state.LastSeenMs, 0), nowMs), nowMs),
 		})
 	}
 }
@@ -172,6 +178,8 @@ type Device struct {
 	Routers                                 []ids.Router
 	SourceAddress, Version                  string
 	LastSeenMs, ObservedMs, SessionExpiryMs int64
+	// CertificateExpiryMs is the latest that a router has reported, or 0.
+	CertificateExpiryMs int64
 	// HasOtherKey means that a key which is no longer enrolled was seen later.
 	HasOtherKey bool
 }
@@ -198,6 +206,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 			device.Routers = append(device.Routers, found.feed.router)
 		}
 		device.SessionExpiryMs = max(device.SessionExpiryMs, found.sessionExpiryMs)
+		device.CertificateExpiryMs = max(device.CertificateExpiryMs, found.certificateExpiryMs)
 		device.ObservedMs = max(device.ObservedMs, observedMs)
 		isFirstOnline := isOnline && !device.IsOnline
 		if newest == nil || isFirstOnline || isOnline == device.IsOnline && lastSeenMs > device.LastSeenMs {

@@ -40,8 +40,8 @@ func (r *reachability) isLive() bool { return r.alive && !r.isSuspect }
 type routerState struct {
 	id           ids.Router
 	reachability atomic.Pointer[reachability]
-	circuitCount atomic.Uint32
-	deviceCount  atomic.Uint32
+	// load is the last heartbeat, or nil.
+	load atomic.Pointer[wirev1.Heartbeat]
 
 	transit     bool
 	draining    bool
@@ -269,8 +269,7 @@ func (r *Reporter) update(change func()) {
 
 // ReportLoad records a heartbeat.
 func (r *Reporter) ReportLoad(heartbeat *wirev1.Heartbeat) {
-	r.router.circuitCount.Store(heartbeat.CircuitCount)
-	r.router.deviceCount.Store(heartbeat.DeviceCount)
+	r.router.load.Store(heartbeat)
 }
 
 // refreshGraph follows each report, and rebuilds the core if it is stale. Reports that arrive during one build share the next.

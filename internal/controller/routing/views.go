@@ -24,6 +24,8 @@ type RouterStatus struct {
 	Incarnation  ids.Incarnation
 	CircuitCount uint32
 	DeviceCount  uint32
+	// CPUPercent and QueueDelayMs are 0 unless Connected.
+	CPUPercent, QueueDelayMs uint32
 	// DuplicateAddress is that of a second process with the router's key, which the gateway has recently refused.
 	DuplicateAddress string
 }
@@ -60,8 +62,12 @@ func (n *Network) ListRouters() []RouterStatus {
 			ID: router.id, Connected: router.reporter != nil, Alive: router.reachability.Load().alive,
 			Address: router.address, Version: router.version, Incarnation: router.incarnation,
 		}
+		load := router.load.Load()
 		if status.Alive {
-			status.CircuitCount, status.DeviceCount = router.circuitCount.Load(), router.deviceCount.Load()
+			status.CircuitCount, status.DeviceCount = load.GetCircuitCount(), load.GetDeviceCount()
+		}
+		if status.Connected {
+			status.CPUPercent, status.QueueDelayMs = load.GetCpuPercent(), load.GetQueueDelayMs()
 		}
 		statuses = append(statuses, status)
 	}

@@ -235,7 +235,7 @@ func (s *Server) newDeviceReport(now clock.Instant, isFull bool, devices []*Devi
 		report.Devices = append(report.Devices, &wirev1.DeviceState{
 			IdentityId: device.identity.IdentityId, KeyPrefix: device.keyPrefix, Online: !device.isRemoved,
 			SourceAddress: device.sourceAddress, Version: device.version, SessionExpiryMs: device.client.SessionExpiryMs(),
-			LastSeenMs: max(0, nowMs-now.Sub(device.conn.LastReceived()).Milliseconds()),
+			LastSeenMs: max(0, nowMs-now.Sub(device.conn.LastReceived()).Milliseconds()), CertificateExpiryMs: device.identity.CertificateExpiryMs,
 		})
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Devices{Devices: report}}
