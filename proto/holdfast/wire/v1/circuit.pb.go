@@ -39,9 +39,12 @@ type CircuitMessage struct {
 	//	*CircuitMessage_Acknowledgment
 	//	*CircuitMessage_Denied
 	//	*CircuitMessage_NoListener
-	Body          isCircuitMessage_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isCircuitMessage_Body `protobuf_oneof:"body"`
+	// To a listener: an encoded Signed ServiceStatement, and AttributeStatement. Either may be absent.
+	ServiceStatement   []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
+	AttributeStatement []byte `protobuf:"bytes,41,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CircuitMessage) Reset() {
@@ -147,6 +150,20 @@ func (x *CircuitMessage) GetNoListener() *NoListener {
 		if x, ok := x.Body.(*CircuitMessage_NoListener); ok {
 			return x.NoListener
 		}
+	}
+	return nil
+}
+
+func (x *CircuitMessage) GetServiceStatement() []byte {
+	if x != nil {
+		return x.ServiceStatement
+	}
+	return nil
+}
+
+func (x *CircuitMessage) GetAttributeStatement() []byte {
+	if x != nil {
+		return x.AttributeStatement
 	}
 	return nil
 }
@@ -608,7 +625,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xcf\x03\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xad\x04\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -620,7 +637,9 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x0eacknowledgment\x18\x06 \x01(\v2 .holdfast.wire.v1.AcknowledgmentH\x00R\x0eacknowledgment\x122\n" +
 	"\x06denied\x18\a \x01(\v2\x18.holdfast.wire.v1.DeniedH\x00R\x06denied\x12?\n" +
 	"\vno_listener\x18\b \x01(\v2\x1c.holdfast.wire.v1.NoListenerH\x00R\n" +
-	"noListenerB\x06\n" +
+	"noListener\x12+\n" +
+	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12/\n" +
+	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatementB\x06\n" +
 	"\x04body\"E\n" +
 	"\x05Audit\x12<\n" +
 	"\bcircuits\x18\x01 \x03(\v2 .holdfast.wire.v1.AuditedCircuitR\bcircuits\"\x82\x01\n" +

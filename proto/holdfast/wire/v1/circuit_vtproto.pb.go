@@ -30,6 +30,16 @@ func (m *CircuitMessage) CloneVT() *CircuitMessage {
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCircuitMessage_Body }).CloneVT()
 	}
+	if rhs := m.ServiceStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServiceStatement = tmpBytes
+	}
+	if rhs := m.AttributeStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AttributeStatement = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -296,6 +306,12 @@ func (this *CircuitMessage) EqualVT(that *CircuitMessage) bool {
 		}
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if string(this.ServiceStatement) != string(that.ServiceStatement) {
+		return false
+	}
+	if string(this.AttributeStatement) != string(that.AttributeStatement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -736,6 +752,24 @@ func (m *CircuitMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.AttributeStatement) > 0 {
+		i -= len(m.AttributeStatement)
+		copy(dAtA[i:], m.AttributeStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributeStatement)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.ServiceStatement) > 0 {
+		i -= len(m.ServiceStatement)
+		copy(dAtA[i:], m.ServiceStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceStatement)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
@@ -1327,6 +1361,14 @@ func (m *CircuitMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	l = len(m.ServiceStatement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AttributeStatement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1917,6 +1959,74 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Body = &CircuitMessage_NoListener{NoListener: v}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceStatement = append(m.ServiceStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServiceStatement == nil {
+				m.ServiceStatement = []byte{}
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeStatement = append(m.AttributeStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttributeStatement == nil {
+				m.AttributeStatement = []byte{}
 			}
 			iNdEx = postIndex
 		default:

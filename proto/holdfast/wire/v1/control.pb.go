@@ -2080,7 +2080,8 @@ type Presence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// 0 for a HostedTerminator, whose name is then the instance.
-	HostId  uint32 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	HostId uint32 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// For a HostedTerminator, token.HashTarget. It reaches Access.host_key_prefix as a host's key does.
 	HostKey []byte `protobuf:"bytes,3,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
 	// Stable across restarts of the host. Part of the terminator record's ID.
 	Instance string `protobuf:"bytes,4,opt,name=instance,proto3" json:"instance,omitempty"`
@@ -2658,8 +2659,10 @@ type Confirmation struct {
 	ServiceIds []uint32 `protobuf:"varint,3,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
 	// Whether the identity is staff, and so has nothing without a session.
 	RequiresSession bool `protobuf:"varint,4,opt,name=requires_session,json=requiresSession,proto3" json:"requires_session,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An encoded Signed AttributeStatement, while a valid token may hold an attribute that the identity has lost.
+	AttributeStatement []byte `protobuf:"bytes,40,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -2718,6 +2721,13 @@ func (x *Confirmation) GetRequiresSession() bool {
 		return x.RequiresSession
 	}
 	return false
+}
+
+func (x *Confirmation) GetAttributeStatement() []byte {
+	if x != nil {
+		return x.AttributeStatement
+	}
+	return nil
 }
 
 // ConfirmRequest checks that identities may use this router as an ingress.
@@ -4601,8 +4611,10 @@ type RevalidateReply struct {
 	AgeMs int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Those of denied that only lost the use of a router.
 	RouterForbidden []uint32 `protobuf:"varint,4,rep,packed,name=router_forbidden,json=routerForbidden,proto3" json:"router_forbidden,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Confirmation, by identity ID.
+	AttributeStatements map[uint32][]byte `protobuf:"bytes,40,rep,name=attribute_statements,json=attributeStatements,proto3" json:"attribute_statements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevalidateReply) Reset() {
@@ -4659,6 +4671,13 @@ func (x *RevalidateReply) GetAgeMs() int64 {
 func (x *RevalidateReply) GetRouterForbidden() []uint32 {
 	if x != nil {
 		return x.RouterForbidden
+	}
+	return nil
+}
+
+func (x *RevalidateReply) GetAttributeStatements() map[uint32][]byte {
+	if x != nil {
+		return x.AttributeStatements
 	}
 	return nil
 }
@@ -5007,13 +5026,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\x12:\n" +
 	"\akey_set\x18\t \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\x12B\n" +
 	"\fconfirmation\x18\n" +
-	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\"\xa3\x01\n" +
+	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\"\xd4\x01\n" +
 	"\fConfirmation\x12*\n" +
 	"\x11session_expiry_ms\x18\x01 \x01(\x03R\x0fsessionExpiryMs\x12\x1b\n" +
 	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12\x1f\n" +
 	"\vservice_ids\x18\x03 \x03(\rR\n" +
 	"serviceIds\x12)\n" +
-	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\"L\n" +
+	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\x12/\n" +
+	"\x13attribute_statement\x18( \x01(\fR\x12attributeStatement\"L\n" +
 	"\x0eConfirmRequest\x12:\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.SessionCheckR\bsessions\"s\n" +
 	"\fSessionCheck\x120\n" +
@@ -5157,12 +5177,16 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x11RevalidateRequest\x124\n" +
 	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\x81\x01\n" +
+	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\xb8\x02\n" +
 	"\x0fRevalidateReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12)\n" +
-	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\"V\n" +
+	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\x12m\n" +
+	"\x14attribute_statements\x18( \x03(\v2:.holdfast.wire.v1.RevalidateReply.AttributeStatementsEntryR\x13attributeStatements\x1aF\n" +
+	"\x18AttributeStatementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"V\n" +
 	"\fRenewRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"8\n" +
@@ -5183,7 +5207,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_control_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouterMessage)(nil),     // 0: holdfast.wire.v1.RouterMessage
 	(*ControllerMessage)(nil), // 1: holdfast.wire.v1.ControllerMessage
@@ -5241,19 +5265,20 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RevalidateReply)(nil),   // 53: holdfast.wire.v1.RevalidateReply
 	(*RenewRequest)(nil),      // 54: holdfast.wire.v1.RenewRequest
 	(*RenewReply)(nil),        // 55: holdfast.wire.v1.RenewReply
-	(*WitnessReport)(nil),     // 56: holdfast.wire.v1.WitnessReport
-	(*v1.Error)(nil),          // 57: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 58: holdfast.wire.v1.WitnessRequest
-	(*Beacon)(nil),            // 59: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 60: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 61: holdfast.wire.v1.ClusterEpoch
-	(*CertifiedKeySet)(nil),   // 62: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 63: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 64: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 65: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 66: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 67: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 68: holdfast.v1.ErrorCode
+	nil,                       // 56: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 57: holdfast.wire.v1.WitnessReport
+	(*v1.Error)(nil),          // 58: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 59: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 60: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 61: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 62: holdfast.wire.v1.ClusterEpoch
+	(*CertifiedKeySet)(nil),   // 63: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 64: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 65: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 66: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 67: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 68: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 69: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -5266,7 +5291,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	44, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
 	52, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
 	54, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	56, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	57, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
 	37, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
 	39, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
 	49, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
@@ -5275,7 +5300,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	41, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	19, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	9,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	57, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	58, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	4,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	11, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
 	51, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
@@ -5285,7 +5310,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	45, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
 	53, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
 	55, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	58, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	59, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
 	38, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
 	40, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
 	50, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
@@ -5293,10 +5318,10 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	30, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
 	42, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	9,  // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	56, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	59, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	60, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	61, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	57, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	60, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	61, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	62, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	5,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
 	7,  // 42: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
 	8,  // 43: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
@@ -5310,44 +5335,45 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	18, // 51: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
 	20, // 52: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
 	21, // 53: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	59, // 54: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	60, // 54: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
 	32, // 55: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	62, // 56: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	63, // 56: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
 	24, // 57: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
 	26, // 58: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
 	21, // 59: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
 	28, // 60: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
 	24, // 61: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	57, // 62: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	63, // 63: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	62, // 64: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	58, // 62: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	64, // 63: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	63, // 64: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
 	21, // 65: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
 	34, // 66: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
 	21, // 67: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
 	24, // 68: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	64, // 69: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	65, // 70: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	64, // 71: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	65, // 72: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	66, // 73: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	65, // 69: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	66, // 70: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	65, // 71: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	66, // 72: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	67, // 73: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
 	43, // 74: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	65, // 75: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	66, // 75: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
 	21, // 76: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	67, // 77: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	68, // 77: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
 	21, // 78: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
 	46, // 79: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
 	47, // 80: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	68, // 81: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	69, // 81: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
 	47, // 82: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
 	48, // 83: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
 	51, // 84: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
 	46, // 85: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	21, // 86: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	56, // 86: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	21, // 87: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5404,7 +5430,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

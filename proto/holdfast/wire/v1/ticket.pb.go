@@ -205,6 +205,145 @@ func (x *ListenerStatement) GetDestinationsHash() []byte {
 	return nil
 }
 
+// ServiceStatement, when Signed, holds what the service's hosts enforce. The greatest index wins.
+type ServiceStatement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// At most the issuer's 20-minute mark.
+	ExpiryMs      int64    `protobuf:"varint,3,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	Addresses     []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Ports         []string `protobuf:"bytes,5,rep,name=ports,proto3" json:"ports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceStatement) Reset() {
+	*x = ServiceStatement{}
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceStatement) ProtoMessage() {}
+
+func (x *ServiceStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceStatement.ProtoReflect.Descriptor instead.
+func (*ServiceStatement) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServiceStatement) GetServiceId() uint32 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *ServiceStatement) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ServiceStatement) GetExpiryMs() int64 {
+	if x != nil {
+		return x.ExpiryMs
+	}
+	return 0
+}
+
+func (x *ServiceStatement) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ServiceStatement) GetPorts() []string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+// AttributeStatement, when Signed, replaces the attributes of the identity's tokens that have a lesser index.
+type AttributeStatement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdentityId    uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attributes    []string               `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeStatement) Reset() {
+	*x = AttributeStatement{}
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeStatement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeStatement) ProtoMessage() {}
+
+func (x *AttributeStatement) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeStatement.ProtoReflect.Descriptor instead.
+func (*AttributeStatement) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AttributeStatement) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *AttributeStatement) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AttributeStatement) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
 // Grant, when Signed, lets an identity dial one service that its token does not list.
 type Grant struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +358,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +370,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[2]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +383,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{2}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetIdentityId() uint32 {
@@ -287,7 +426,7 @@ type KeySet struct {
 
 func (x *KeySet) Reset() {
 	*x = KeySet{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +438,7 @@ func (x *KeySet) String() string {
 func (*KeySet) ProtoMessage() {}
 
 func (x *KeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[3]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +451,7 @@ func (x *KeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySet.ProtoReflect.Descriptor instead.
 func (*KeySet) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{3}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeySet) GetKeys() []*PublicSigningKey {
@@ -340,7 +479,7 @@ type PublicSigningKey struct {
 
 func (x *PublicSigningKey) Reset() {
 	*x = PublicSigningKey{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +491,7 @@ func (x *PublicSigningKey) String() string {
 func (*PublicSigningKey) ProtoMessage() {}
 
 func (x *PublicSigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[4]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +504,7 @@ func (x *PublicSigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicSigningKey.ProtoReflect.Descriptor instead.
 func (*PublicSigningKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{4}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PublicSigningKey) GetControllerId() uint32 {
@@ -403,7 +542,7 @@ type CertifiedKeySet struct {
 
 func (x *CertifiedKeySet) Reset() {
 	*x = CertifiedKeySet{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +554,7 @@ func (x *CertifiedKeySet) String() string {
 func (*CertifiedKeySet) ProtoMessage() {}
 
 func (x *CertifiedKeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[5]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +567,7 @@ func (x *CertifiedKeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedKeySet.ProtoReflect.Descriptor instead.
 func (*CertifiedKeySet) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{5}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CertifiedKeySet) GetKeySet() []byte {
@@ -464,7 +603,7 @@ type TimeStatement struct {
 
 func (x *TimeStatement) Reset() {
 	*x = TimeStatement{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +615,7 @@ func (x *TimeStatement) String() string {
 func (*TimeStatement) ProtoMessage() {}
 
 func (x *TimeStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +628,7 @@ func (x *TimeStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeStatement.ProtoReflect.Descriptor instead.
 func (*TimeStatement) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimeStatement) GetNonce() []byte {
@@ -526,14 +665,16 @@ type Ticket struct {
 	PresenceDigest       uint64 `protobuf:"fixed64,5,opt,name=presence_digest,json=presenceDigest,proto3" json:"presence_digest,omitempty"`
 	CloseOnSessionExpiry bool   `protobuf:"varint,6,opt,name=close_on_session_expiry,json=closeOnSessionExpiry,proto3" json:"close_on_session_expiry,omitempty"`
 	// Whether the service has listeners that did not fit.
-	IsPartial     bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPartial bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// An encoded Signed ServiceStatement, which the ingress passes on to the listeners.
+	ServiceStatement []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +686,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +699,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ticket) GetServiceId() uint32 {
@@ -610,6 +751,13 @@ func (x *Ticket) GetIsPartial() bool {
 	return false
 }
 
+func (x *Ticket) GetServiceStatement() []byte {
+	if x != nil {
+		return x.ServiceStatement
+	}
+	return nil
+}
+
 type TicketListener struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	HostId  uint32                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
@@ -633,7 +781,7 @@ type TicketListener struct {
 
 func (x *TicketListener) Reset() {
 	*x = TicketListener{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +793,7 @@ func (x *TicketListener) String() string {
 func (*TicketListener) ProtoMessage() {}
 
 func (x *TicketListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +806,7 @@ func (x *TicketListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketListener.ProtoReflect.Descriptor instead.
 func (*TicketListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TicketListener) GetHostId() uint32 {
@@ -735,7 +883,7 @@ type TicketEgress struct {
 
 func (x *TicketEgress) Reset() {
 	*x = TicketEgress{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +895,7 @@ func (x *TicketEgress) String() string {
 func (*TicketEgress) ProtoMessage() {}
 
 func (x *TicketEgress) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +908,7 @@ func (x *TicketEgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketEgress.ProtoReflect.Descriptor instead.
 func (*TicketEgress) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TicketEgress) GetRouterId() uint32 {
@@ -788,7 +936,7 @@ type RouteKey struct {
 
 func (x *RouteKey) Reset() {
 	*x = RouteKey{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +948,7 @@ func (x *RouteKey) String() string {
 func (*RouteKey) ProtoMessage() {}
 
 func (x *RouteKey) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +961,7 @@ func (x *RouteKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteKey.ProtoReflect.Descriptor instead.
 func (*RouteKey) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RouteKey) GetFirst() uint32 {
@@ -842,7 +990,7 @@ type RouteEntry struct {
 
 func (x *RouteEntry) Reset() {
 	*x = RouteEntry{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1002,7 @@ func (x *RouteEntry) String() string {
 func (*RouteEntry) ProtoMessage() {}
 
 func (x *RouteEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1015,7 @@ func (x *RouteEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteEntry.ProtoReflect.Descriptor instead.
 func (*RouteEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouteEntry) GetKey() *RouteKey {
@@ -899,7 +1047,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1059,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_ticket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1072,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_ticket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Route) GetRouters() []uint32 {
@@ -975,7 +1123,21 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\rhandshake_key\x18\x06 \x01(\fR\fhandshakeKey\x12\x1b\n" +
 	"\texpiry_ms\x18\a \x01(\x03R\bexpiryMs\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12+\n" +
-	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\"\x83\x01\n" +
+	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\"\x98\x01\n" +
+	"\x10ServiceStatement\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1b\n" +
+	"\texpiry_ms\x18\x03 \x01(\x03R\bexpiryMs\x12\x1c\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05ports\x18\x05 \x03(\tR\x05ports\"k\n" +
+	"\x12AttributeStatement\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x03 \x03(\tR\n" +
+	"attributes\"\x83\x01\n" +
 	"\x05Grant\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -1000,7 +1162,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12 \n" +
 	"\fkey_set_hash\x18\x03 \x01(\fR\n" +
-	"keySetHash\"\xa6\x02\n" +
+	"keySetHash\"\xd3\x02\n" +
 	"\x06Ticket\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1010,7 +1172,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x0fpresence_digest\x18\x05 \x01(\x06R\x0epresenceDigest\x125\n" +
 	"\x17close_on_session_expiry\x18\x06 \x01(\bR\x14closeOnSessionExpiry\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\a \x01(\bR\tisPartial\"\xb7\x02\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\x12+\n" +
+	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\"\xb7\x02\n" +
 	"\x0eTicketListener\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\rR\x06hostId\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1c\n" +
@@ -1051,28 +1214,30 @@ func file_holdfast_wire_v1_ticket_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_ticket_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_holdfast_wire_v1_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_wire_v1_ticket_proto_goTypes = []any{
-	(*Signed)(nil),            // 0: holdfast.wire.v1.Signed
-	(*ListenerStatement)(nil), // 1: holdfast.wire.v1.ListenerStatement
-	(*Grant)(nil),             // 2: holdfast.wire.v1.Grant
-	(*KeySet)(nil),            // 3: holdfast.wire.v1.KeySet
-	(*PublicSigningKey)(nil),  // 4: holdfast.wire.v1.PublicSigningKey
-	(*CertifiedKeySet)(nil),   // 5: holdfast.wire.v1.CertifiedKeySet
-	(*TimeStatement)(nil),     // 6: holdfast.wire.v1.TimeStatement
-	(*Ticket)(nil),            // 7: holdfast.wire.v1.Ticket
-	(*TicketListener)(nil),    // 8: holdfast.wire.v1.TicketListener
-	(*TicketEgress)(nil),      // 9: holdfast.wire.v1.TicketEgress
-	(*RouteKey)(nil),          // 10: holdfast.wire.v1.RouteKey
-	(*RouteEntry)(nil),        // 11: holdfast.wire.v1.RouteEntry
-	(*Route)(nil),             // 12: holdfast.wire.v1.Route
+	(*Signed)(nil),             // 0: holdfast.wire.v1.Signed
+	(*ListenerStatement)(nil),  // 1: holdfast.wire.v1.ListenerStatement
+	(*ServiceStatement)(nil),   // 2: holdfast.wire.v1.ServiceStatement
+	(*AttributeStatement)(nil), // 3: holdfast.wire.v1.AttributeStatement
+	(*Grant)(nil),              // 4: holdfast.wire.v1.Grant
+	(*KeySet)(nil),             // 5: holdfast.wire.v1.KeySet
+	(*PublicSigningKey)(nil),   // 6: holdfast.wire.v1.PublicSigningKey
+	(*CertifiedKeySet)(nil),    // 7: holdfast.wire.v1.CertifiedKeySet
+	(*TimeStatement)(nil),      // 8: holdfast.wire.v1.TimeStatement
+	(*Ticket)(nil),             // 9: holdfast.wire.v1.Ticket
+	(*TicketListener)(nil),     // 10: holdfast.wire.v1.TicketListener
+	(*TicketEgress)(nil),       // 11: holdfast.wire.v1.TicketEgress
+	(*RouteKey)(nil),           // 12: holdfast.wire.v1.RouteKey
+	(*RouteEntry)(nil),         // 13: holdfast.wire.v1.RouteEntry
+	(*Route)(nil),              // 14: holdfast.wire.v1.Route
 }
 var file_holdfast_wire_v1_ticket_proto_depIdxs = []int32{
-	4,  // 0: holdfast.wire.v1.KeySet.keys:type_name -> holdfast.wire.v1.PublicSigningKey
-	8,  // 1: holdfast.wire.v1.Ticket.listeners:type_name -> holdfast.wire.v1.TicketListener
-	9,  // 2: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
-	10, // 3: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
-	12, // 4: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
+	6,  // 0: holdfast.wire.v1.KeySet.keys:type_name -> holdfast.wire.v1.PublicSigningKey
+	10, // 1: holdfast.wire.v1.Ticket.listeners:type_name -> holdfast.wire.v1.TicketListener
+	11, // 2: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
+	12, // 3: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
+	14, // 4: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -1091,7 +1256,7 @@ func file_holdfast_wire_v1_ticket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_ticket_proto_rawDesc), len(file_holdfast_wire_v1_ticket_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
