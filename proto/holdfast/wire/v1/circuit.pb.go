@@ -39,6 +39,7 @@ type CircuitMessage struct {
 	//	*CircuitMessage_Acknowledgment
 	//	*CircuitMessage_Denied
 	//	*CircuitMessage_NoListener
+	//	*CircuitMessage_Load
 	Body isCircuitMessage_Body `protobuf_oneof:"body"`
 	// To a listener: an encoded Signed ServiceStatement, and AttributeStatement. Either may be absent.
 	ServiceStatement   []byte `protobuf:"bytes,40,opt,name=service_statement,json=serviceStatement,proto3" json:"service_statement,omitempty"`
@@ -154,6 +155,15 @@ func (x *CircuitMessage) GetNoListener() *NoListener {
 	return nil
 }
 
+func (x *CircuitMessage) GetLoad() *Load {
+	if x != nil {
+		if x, ok := x.Body.(*CircuitMessage_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
 func (x *CircuitMessage) GetServiceStatement() []byte {
 	if x != nil {
 		return x.ServiceStatement
@@ -206,6 +216,11 @@ type CircuitMessage_NoListener struct {
 	NoListener *NoListener `protobuf:"bytes,8,opt,name=no_listener,json=noListener,proto3,oneof"`
 }
 
+type CircuitMessage_Load struct {
+	// From an overloaded listener or router, on the reverse path of an open.
+	Load *Load `protobuf:"bytes,50,opt,name=load,proto3,oneof"`
+}
+
 func (*CircuitMessage_Audit) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_AuditReply) isCircuitMessage_Body() {}
@@ -219,6 +234,8 @@ func (*CircuitMessage_Acknowledgment) isCircuitMessage_Body() {}
 func (*CircuitMessage_Denied) isCircuitMessage_Body() {}
 
 func (*CircuitMessage_NoListener) isCircuitMessage_Body() {}
+
+func (*CircuitMessage_Load) isCircuitMessage_Body() {}
 
 // Audit lists circuits that the listener holds. It keeps them alive at the
 // ingress, and keeps their accesses checked at the egress.
@@ -625,7 +642,7 @@ var File_holdfast_wire_v1_circuit_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xad\x04\n" +
+	"\x1eholdfast/wire/v1/circuit.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\xdb\x04\n" +
 	"\x0eCircuitMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -637,7 +654,8 @@ const file_holdfast_wire_v1_circuit_proto_rawDesc = "" +
 	"\x0eacknowledgment\x18\x06 \x01(\v2 .holdfast.wire.v1.AcknowledgmentH\x00R\x0eacknowledgment\x122\n" +
 	"\x06denied\x18\a \x01(\v2\x18.holdfast.wire.v1.DeniedH\x00R\x06denied\x12?\n" +
 	"\vno_listener\x18\b \x01(\v2\x1c.holdfast.wire.v1.NoListenerH\x00R\n" +
-	"noListener\x12+\n" +
+	"noListener\x12,\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04load\x12+\n" +
 	"\x11service_statement\x18( \x01(\fR\x10serviceStatement\x12/\n" +
 	"\x13attribute_statement\x18) \x01(\fR\x12attributeStatementB\x06\n" +
 	"\x04body\"E\n" +
@@ -692,8 +710,9 @@ var file_holdfast_wire_v1_circuit_proto_goTypes = []any{
 	(*Acknowledgment)(nil), // 6: holdfast.wire.v1.Acknowledgment
 	(*Denied)(nil),         // 7: holdfast.wire.v1.Denied
 	(*NoListener)(nil),     // 8: holdfast.wire.v1.NoListener
-	(*Route)(nil),          // 9: holdfast.wire.v1.Route
-	(*v1.Error)(nil),       // 10: holdfast.v1.Error
+	(*Load)(nil),           // 9: holdfast.wire.v1.Load
+	(*Route)(nil),          // 10: holdfast.wire.v1.Route
+	(*v1.Error)(nil),       // 11: holdfast.v1.Error
 }
 var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	1,  // 0: holdfast.wire.v1.CircuitMessage.audit:type_name -> holdfast.wire.v1.Audit
@@ -703,15 +722,16 @@ var file_holdfast_wire_v1_circuit_proto_depIdxs = []int32{
 	6,  // 4: holdfast.wire.v1.CircuitMessage.acknowledgment:type_name -> holdfast.wire.v1.Acknowledgment
 	7,  // 5: holdfast.wire.v1.CircuitMessage.denied:type_name -> holdfast.wire.v1.Denied
 	8,  // 6: holdfast.wire.v1.CircuitMessage.no_listener:type_name -> holdfast.wire.v1.NoListener
-	2,  // 7: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
-	9,  // 8: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
-	10, // 9: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
-	10, // 10: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 7: holdfast.wire.v1.CircuitMessage.load:type_name -> holdfast.wire.v1.Load
+	2,  // 8: holdfast.wire.v1.Audit.circuits:type_name -> holdfast.wire.v1.AuditedCircuit
+	10, // 9: holdfast.wire.v1.AuditReply.routes:type_name -> holdfast.wire.v1.Route
+	11, // 10: holdfast.wire.v1.Closed.error:type_name -> holdfast.v1.Error
+	11, // 11: holdfast.wire.v1.Denied.error:type_name -> holdfast.v1.Error
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_circuit_proto_init() }
@@ -719,6 +739,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 	if File_holdfast_wire_v1_circuit_proto != nil {
 		return
 	}
+	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_circuit_proto_msgTypes[0].OneofWrappers = []any{
 		(*CircuitMessage_Audit)(nil),
@@ -728,6 +749,7 @@ func file_holdfast_wire_v1_circuit_proto_init() {
 		(*CircuitMessage_Acknowledgment)(nil),
 		(*CircuitMessage_Denied)(nil),
 		(*CircuitMessage_NoListener)(nil),
+		(*CircuitMessage_Load)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

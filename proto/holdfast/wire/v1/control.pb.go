@@ -932,7 +932,9 @@ type Status struct {
 	// When a ticket that is issued now expires, in cluster time.
 	TicketExpiryMs int64 `protobuf:"varint,34,opt,name=ticket_expiry_ms,json=ticketExpiryMs,proto3" json:"ticket_expiry_ms,omitempty"`
 	// Whether routers are still connecting after the controller's start, so that its tickets and routes may be incomplete.
-	IsWarmingUp   bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	// Present while the controller is overloaded. Its level is for each router.
+	Load          *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1086,13 @@ func (x *Status) GetIsWarmingUp() bool {
 		return x.IsWarmingUp
 	}
 	return false
+}
+
+func (x *Status) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 // Changes tells a router which of its cached answers to ask for again. It is a
@@ -4794,7 +4803,7 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x8a\t\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x8a\t\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -4858,7 +4867,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vcpu_percent\x18\x03 \x01(\rR\n" +
 	"cpuPercent\x12$\n" +
 	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\x8a\x05\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xb6\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -4877,7 +4886,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"view_index\x18  \x01(\x04R\tviewIndex\x12)\n" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
-	"\ris_warming_up\x18# \x01(\bR\visWarmingUpJ\x04\b\n" +
+	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12*\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04loadJ\x04\b\n" +
 	"\x10\v\"\xe5\x03\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
@@ -5272,13 +5282,14 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*Beacon)(nil),            // 60: holdfast.wire.v1.Beacon
 	(*DiskCounter)(nil),       // 61: holdfast.wire.v1.DiskCounter
 	(*ClusterEpoch)(nil),      // 62: holdfast.wire.v1.ClusterEpoch
-	(*CertifiedKeySet)(nil),   // 63: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 64: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 65: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 66: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 67: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 68: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 69: holdfast.v1.ErrorCode
+	(*Load)(nil),              // 63: holdfast.wire.v1.Load
+	(*CertifiedKeySet)(nil),   // 64: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 65: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 66: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 67: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 68: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 69: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 70: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -5323,57 +5334,58 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	61, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
 	62, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	5,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	7,  // 42: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	8,  // 43: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	43, // 44: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	6,  // 45: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	10, // 46: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	12, // 47: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	13, // 48: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	14, // 49: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	16, // 50: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	18, // 51: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	20, // 52: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	21, // 53: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	60, // 54: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	32, // 55: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	63, // 56: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	24, // 57: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	26, // 58: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	21, // 59: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	28, // 60: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	24, // 61: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	58, // 62: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	64, // 63: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	63, // 64: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	21, // 65: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	34, // 66: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	21, // 67: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	24, // 68: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	65, // 69: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	66, // 70: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	65, // 71: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	66, // 72: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	67, // 73: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	43, // 74: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	66, // 75: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	21, // 76: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	68, // 77: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	21, // 78: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	46, // 79: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	47, // 80: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	69, // 81: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	47, // 82: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	48, // 83: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	51, // 84: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	46, // 85: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	56, // 86: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	21, // 87: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	63, // 42: holdfast.wire.v1.Status.load:type_name -> holdfast.wire.v1.Load
+	7,  // 43: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	8,  // 44: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	43, // 45: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	6,  // 46: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	10, // 47: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	12, // 48: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	13, // 49: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	14, // 50: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	16, // 51: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	18, // 52: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	20, // 53: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	21, // 54: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	60, // 55: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	32, // 56: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	64, // 57: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	24, // 58: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	26, // 59: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	21, // 60: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	28, // 61: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	24, // 62: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	58, // 63: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	65, // 64: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	64, // 65: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	21, // 66: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	34, // 67: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	21, // 68: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	24, // 69: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	66, // 70: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	67, // 71: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	66, // 72: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	67, // 73: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	68, // 74: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	43, // 75: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	67, // 76: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	21, // 77: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	69, // 78: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	21, // 79: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	46, // 80: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	47, // 81: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	70, // 82: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	47, // 83: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	48, // 84: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	51, // 85: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	46, // 86: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	56, // 87: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	21, // 88: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5382,6 +5394,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		return
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
+	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*RouterMessage_Hello)(nil),

@@ -289,6 +289,7 @@ type EdgeMessage struct {
 	//	*EdgeMessage_LostRouters
 	//	*EdgeMessage_Rebind
 	//	*EdgeMessage_RouteFailed
+	//	*EdgeMessage_Load
 	Body          isEdgeMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -473,6 +474,15 @@ func (x *EdgeMessage) GetRouteFailed() *RouteFailed {
 	return nil
 }
 
+func (x *EdgeMessage) GetLoad() *Load {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeMessage_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
 type isEdgeMessage_Body interface {
 	isEdgeMessage_Body()
 }
@@ -541,6 +551,11 @@ type EdgeMessage_RouteFailed struct {
 	RouteFailed *RouteFailed `protobuf:"bytes,18,opt,name=route_failed,json=routeFailed,proto3,oneof"`
 }
 
+type EdgeMessage_Load struct {
+	// Unrequested, to a device that starts new work while the router or a listener is overloaded.
+	Load *Load `protobuf:"bytes,50,opt,name=load,proto3,oneof"`
+}
+
 func (*EdgeMessage_Error) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_Welcome) isEdgeMessage_Body() {}
@@ -570,6 +585,8 @@ func (*EdgeMessage_LostRouters) isEdgeMessage_Body() {}
 func (*EdgeMessage_Rebind) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_RouteFailed) isEdgeMessage_Body() {}
+
+func (*EdgeMessage_Load) isEdgeMessage_Body() {}
 
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1354,7 +1371,7 @@ var File_holdfast_wire_v1_edge_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1bholdfast/wire/v1/edge.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x94\x05\n" +
+	"\x1bholdfast/wire/v1/edge.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x94\x05\n" +
 	"\rDeviceMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12,\n" +
@@ -1370,7 +1387,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04keys\x18\r \x01(\v2\x1d.holdfast.wire.v1.KeysRequestH\x00R\x04keys\x123\n" +
 	"\x04path\x18\x0e \x01(\v2\x1d.holdfast.wire.v1.PathRequestH\x00R\x04pathB\x06\n" +
 	"\x04bodyJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\"\xf0\x06\n" +
+	"\x10\v\"\x9e\a\n" +
 	"\vEdgeMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -1388,7 +1405,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04path\x18\x0f \x01(\v2\x1b.holdfast.wire.v1.PathReplyH\x00R\x04path\x12B\n" +
 	"\flost_routers\x18\x10 \x01(\v2\x1d.holdfast.wire.v1.LostRoutersH\x00R\vlostRouters\x122\n" +
 	"\x06rebind\x18\x11 \x01(\v2\x18.holdfast.wire.v1.RebindH\x00R\x06rebind\x12B\n" +
-	"\froute_failed\x18\x12 \x01(\v2\x1d.holdfast.wire.v1.RouteFailedH\x00R\vrouteFailedB\x06\n" +
+	"\froute_failed\x18\x12 \x01(\v2\x1d.holdfast.wire.v1.RouteFailedH\x00R\vrouteFailed\x12,\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04loadB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\r\"Y\n" +
 	"\x04Ping\x12!\n" +
@@ -1491,8 +1509,9 @@ var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*BindReply)(nil),         // 24: holdfast.wire.v1.BindReply
 	(*KeysReply)(nil),         // 25: holdfast.wire.v1.KeysReply
 	(*PathReply)(nil),         // 26: holdfast.wire.v1.PathReply
-	(*Beacon)(nil),            // 27: holdfast.wire.v1.Beacon
-	(*RouterIncarnation)(nil), // 28: holdfast.wire.v1.RouterIncarnation
+	(*Load)(nil),              // 27: holdfast.wire.v1.Load
+	(*Beacon)(nil),            // 28: holdfast.wire.v1.Beacon
+	(*RouterIncarnation)(nil), // 29: holdfast.wire.v1.RouterIncarnation
 }
 var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.DeviceMessage.ping:type_name -> holdfast.wire.v1.Ping
@@ -1521,16 +1540,17 @@ var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	10, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
 	9,  // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
 	12, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
-	27, // 26: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
-	7,  // 27: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
-	20, // 28: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
-	28, // 29: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	20, // 30: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	27, // 26: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
+	28, // 27: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
+	7,  // 28: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
+	20, // 29: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
+	29, // 30: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	20, // 31: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_edge_proto_init() }
@@ -1540,6 +1560,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
 	file_holdfast_wire_v1_control_proto_init()
+	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_edge_proto_msgTypes[0].OneofWrappers = []any{
 		(*DeviceMessage_Ping)(nil),
@@ -1570,6 +1591,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 		(*EdgeMessage_LostRouters)(nil),
 		(*EdgeMessage_Rebind)(nil),
 		(*EdgeMessage_RouteFailed)(nil),
+		(*EdgeMessage_Load)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

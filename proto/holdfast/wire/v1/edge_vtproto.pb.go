@@ -301,6 +301,15 @@ func (m *EdgeMessage_RouteFailed) CloneVT() isEdgeMessage_Body {
 	return r
 }
 
+func (m *EdgeMessage_Load) CloneVT() isEdgeMessage_Body {
+	if m == nil {
+		return (*EdgeMessage_Load)(nil)
+	}
+	r := new(EdgeMessage_Load)
+	r.Load = m.Load.CloneVT()
+	return r
+}
+
 func (m *Ping) CloneVT() *Ping {
 	if m == nil {
 		return (*Ping)(nil)
@@ -1274,6 +1283,31 @@ func (this *EdgeMessage_RouteFailed) EqualVT(thatIface isEdgeMessage_Body) bool 
 		}
 		if q == nil {
 			q = &RouteFailed{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *EdgeMessage_Load) EqualVT(thatIface isEdgeMessage_Body) bool {
+	that, ok := thatIface.(*EdgeMessage_Load)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Load, that.Load; p != q {
+		if p == nil {
+			p = &Load{}
+		}
+		if q == nil {
+			q = &Load{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2344,6 +2378,33 @@ func (m *EdgeMessage_RouteFailed) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *EdgeMessage_Load) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EdgeMessage_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Load != nil {
+		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
 	}
@@ -3466,6 +3527,20 @@ func (m *EdgeMessage_RouteFailed) SizeVT() (n int) {
 	_ = l
 	if m.RouteFailed != nil {
 		l = m.RouteFailed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *EdgeMessage_Load) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Load != nil {
+		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -4953,6 +5028,47 @@ func (m *EdgeMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Body = &EdgeMessage_RouteFailed{RouteFailed: v}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*EdgeMessage_Load); ok {
+				if err := oneof.Load.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Load{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &EdgeMessage_Load{Load: v}
 			}
 			iNdEx = postIndex
 		default:
