@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"strconv"
 
@@ -19,9 +18,9 @@ func newCPUSet(cpus []int) *unix.CPUSet {
 	return &set
 }
 
-// partitionCPUs reserves the first serverCount allowed processors, and confines
+// PartitionCPUs reserves the first serverCount allowed processors, and confines
 // this process to the rest. If there is no rest, both share all of them.
-func partitionCPUs(serverCount int) (serverCPUs []int, generatorCount int, err error) {
+func PartitionCPUs(serverCount int) (serverCPUs []int, generatorCount int, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, 0, fmt.Errorf("sched_getaffinity: %w", err)
@@ -52,14 +51,14 @@ func partitionCPUs(serverCount int) (serverCPUs []int, generatorCount int, err e
 	return cpus[:serverCount], len(cpus) - serverCount, nil
 }
 
-// startPinned starts command from a thread that is confined to cpus, so that
-// the child's runtime sees only those from its first instruction.
-func startPinned(command *exec.Cmd, cpus []int) error {
+// StartPinned calls start on a thread that is confined to cpus, so that
+// the runtime of a child process sees only those from its first instruction.
+func StartPinned(cpus []int, start func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var original unix.CPUSet
 	if err := errors.Join(unix.SchedGetaffinity(0, &original), unix.SchedSetaffinity(0, newCPUSet(cpus))); err != nil {
 		return fmt.Errorf("set the affinity to processors %v: %w", cpus, err)
 	}
-	return errors.Join(command.Start(), unix.SchedSetaffinity(0, &original))
+	return errors.Join(start(), unix.SchedSetaffinity(0, &original))
 }

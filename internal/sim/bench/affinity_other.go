@@ -2,15 +2,14 @@
 
 package bench
 
-import (
-	"errors"
-	"os/exec"
-)
+import "errors"
 
 var errUnsupported = errors.New("benchmarks pin processes to processors, which needs Linux")
 
-func partitionCPUs(int) (serverCPUs []int, generatorCount int, err error) {
+// PartitionCPUs fails outside Linux.
+func PartitionCPUs(int) (serverCPUs []int, generatorCount int, err error) {
 	return nil, 0, errUnsupported
 }
 
-func startPinned(*exec.Cmd, []int) error { return errUnsupported }
+// StartPinned fails outside Linux.
+func StartPinned([]int, func() error) error { return errUnsupported }

@@ -80,7 +80,7 @@ func TestAlteredAnswersAreDetected(t *testing.T) {
 	}
 	b := &benchmark{options: &options{kind: kindDial, scale: 0.002, circuitCount: 100, logger: slog.New(slog.DiscardHandler)}, directory: t.TempDir()}
 	var err error
-	b.serverCPUs, _, err = partitionCPUs(allCPUs)
+	b.serverCPUs, _, err = PartitionCPUs(allCPUs)
 	check(err)
 	b.cluster, err = b.startCluster(t.Context())
 	check(err)

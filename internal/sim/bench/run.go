@@ -39,7 +39,7 @@ type benchmark struct {
 // runBenchmark divides the processors, and gives run a temporary directory.
 func runBenchmark(ctx context.Context, settings *options, run func(*benchmark, context.Context) error) (_ *result, err error) {
 	b := &benchmark{options: settings, result: result{Benchmark: settings.kind, Scale: settings.scale}}
-	if b.serverCPUs, b.result.GeneratorCPUs, err = partitionCPUs(b.cpuCount); err != nil {
+	if b.serverCPUs, b.result.GeneratorCPUs, err = PartitionCPUs(b.cpuCount); err != nil {
 		return nil, err
 	}
 	b.result.CPUs = len(b.serverCPUs)

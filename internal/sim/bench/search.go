@@ -20,8 +20,8 @@ const (
 	searchPrecision = 1.06
 	// A step lasts a fifth of the reported measurement.
 	stepsPerMeasurement = 5
-	// backOffFactor lowers the rate after a full-length measurement has failed.
-	backOffFactor = 0.92
+	// BackOffFactor lowers the rate after a full-length measurement has failed.
+	BackOffFactor = 0.92
 
 	overloadFactor = 3
 	// normalFactor is the share of the peak rate that follows an overload.
@@ -121,7 +121,7 @@ func (b *benchmark) findRate(ctx context.Context, offered load, servers []*serve
 			return nil, err
 		}
 	}
-	for ; rate >= minRate || rate == b.rate; rate *= backOffFactor {
+	for ; rate >= minRate || rate == b.rate; rate *= BackOffFactor {
 		if m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration}, profileFile); err != nil || b.rate != 0 || m.isWithinLimit() {
 			return m, err
 		}
@@ -129,17 +129,24 @@ func (b *benchmark) findRate(ctx context.Context, offered load, servers []*serve
 	return nil, fmt.Errorf("no rate of at least %d per second has p99 under %s", minRate, latencyLimit)
 }
 
-// searchRate gives a failed step a second try, so that one stall does not end the search early.
 func (b *benchmark) searchRate(ctx context.Context, offered load, servers []*server) (float64, error) {
+	return SearchRate(offered.initialRate*float64(len(b.serverCPUs)), func(rate float64) (bool, error) {
+		m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration / stepsPerMeasurement}, "")
+		return err == nil && m.isWithinLimit(), err
+	})
+}
+
+// SearchRate returns the highest rate at which runStep passes, or 0 if there is none.
+// It gives a failed step a second try, so that one stall does not end the search early.
+func SearchRate(initialRate float64, runStep func(rate float64) (isWithinLimit bool, err error)) (float64, error) {
 	passed, failed := 0.0, math.Inf(1)
-	for rate := offered.initialRate * float64(len(b.serverCPUs)); rate >= minRate && rate <= maxRate && failed > passed*searchPrecision; {
-		withinLimit := false
-		for try := 0; try < 2 && !withinLimit; try++ {
-			m, err := b.measureRate(ctx, offered, servers, phase{rate, b.duration / stepsPerMeasurement}, "")
-			if err != nil {
-				return 0, err
-			}
-			withinLimit = m.isWithinLimit()
+	for rate := initialRate; rate >= minRate && rate <= maxRate && failed > passed*searchPrecision; {
+		withinLimit, err := runStep(rate)
+		if err == nil && !withinLimit {
+			withinLimit, err = runStep(rate)
+		}
+		if err != nil {
+			return 0, err
 		}
 		if withinLimit {
 			passed = rate

@@ -95,7 +95,7 @@ func (b *benchmark) startProcess(command *exec.Cmd) (*server, error) {
 	if started.input, err = started.command.StdinPipe(); err != nil {
 		return nil, err
 	}
-	return started, startPinned(started.command, b.serverCPUs)
+	return started, StartPinned(b.serverCPUs, started.command.Start)
 }
 
 func (s *server) requestProfile(request profileRequest) error {

@@ -40,19 +40,23 @@ func startNetwork(ctx context.Context, bed *testbed.Testbed, executable string, 
 	_, hostingErr := cluster.StartRouter(ctx, core, hostingRouter, coreIP+":7445", false)
 	access, accessErr := cluster.StartRouter(ctx, accessNamespace, accessRouter, accessIP+":7446", false)
 	if accessErr == nil {
-		// A new device that names a router which has never been online exits with an error.
-		accessErr = bed.WaitUntilReady(ctx, func() error {
-			log, err := access.ReadLog()
-			if err == nil && !bytes.Contains(log, []byte("connected to controller")) {
-				err = errors.New("the access router has not reached the controller")
-			}
-			return err
-		})
+		accessErr = waitUntilOnline(ctx, bed, access)
 	}
 	serviceErr := cluster.Apply(ctx, "- {kind: Service, name: "+serviceName+"}")
 	_, hostErr := cluster.StartDevice(ctx, core, "host",
 		fmt.Sprintf("host --service %s --target %s --router %s --health-interval 0", serviceName, targetAddress, hostingRouter))
 	return &network{Holdfast: cluster, bed: bed, nextProxyPort: 9000}, errors.Join(transitErr, hostingErr, accessErr, serviceErr, hostErr)
+}
+
+// waitUntilOnline waits for a router, because a new device that names one which has never been online exits with an error.
+func waitUntilOnline(ctx context.Context, bed *testbed.Testbed, router *testbed.Process) error {
+	return bed.WaitUntilReady(ctx, func() error {
+		log, err := router.ReadLog()
+		if err == nil && !bytes.Contains(log, []byte("connected to controller")) {
+			err = fmt.Errorf("router=%q has not reached the controller", router.Name)
+		}
+		return err
+	})
 }
 
 // startProxy runs a device at the access router, and returns once the service answers through it.

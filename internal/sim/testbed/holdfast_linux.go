@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // openPolicies lets every identity use every router and service.
@@ -78,6 +81,26 @@ func (h *Holdfast) EnrollIdentity(ctx context.Context, name string) (string, err
 	path := filepath.Join(h.control.testbed.Directory, name+".pem")
 	_, err = h.control.Run(ctx, h.executable, "enroll", "--token", token, "--out", path)
 	return path, err
+}
+
+// EnrollIdentities creates count identities whose names begin with prefix, and returns the paths of their identity files.
+func (h *Holdfast) EnrollIdentities(ctx context.Context, prefix string, count int) ([]string, error) {
+	token, err := h.runAdminCommand(ctx, "enrollment", "create", "--key", prefix)
+	if err != nil {
+		return nil, err
+	}
+	paths := make([]string, count)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for index := range paths {
+		name := fmt.Sprintf("%s-%d", prefix, index)
+		paths[index] = filepath.Join(h.control.testbed.Directory, name+".pem")
+		group.Go(func() error {
+			_, err := h.control.Run(ctx, h.executable, "enroll", "--token", token, "--name", name, "--out", paths[index])
+			return err
+		})
+	}
+	return paths, group.Wait()
 }
 
 // StartDevice enrolls an identity, and runs commandLine, such as "proxy --service S --listen A", as that identity.

@@ -50,8 +50,8 @@ type Latencies struct {
 	FirstError     string       `json:"first_error,omitempty"`
 }
 
-// summarizeLatencies needs at least one sample or failure. It returns an error if a failure is ErrCorrupt.
-func summarizeLatencies(samples []time.Duration, failures []error) (Latencies, error) {
+// SummarizeLatencies needs at least one sample or failure. It returns an error if a failure is ErrCorrupt.
+func SummarizeLatencies(samples []time.Duration, failures []error) (Latencies, error) {
 	slices.Sort(samples)
 	summary := Latencies{AttemptedCount: len(samples) + len(failures), FailedCount: len(failures)}
 	findPercentile := func(quantile float64) Milliseconds {
@@ -105,7 +105,7 @@ func MeasureRequests(ctx context.Context, schedule Schedule, request func(contex
 	if ctx.Err() != nil {
 		return Latencies{}, ctx.Err()
 	}
-	return summarizeLatencies(samples, failures)
+	return SummarizeLatencies(samples, failures)
 }
 
 // Echo is an open connection in ModeEcho.
@@ -138,6 +138,12 @@ func (dial DialFunc) Connect(ctx context.Context) error {
 	}
 	return err
 }
+
+// NewRequest returns the bytes with which a connection in ModeReply begins.
+func NewRequest(index int) []byte { return append([]byte{byte(ModeReply)}, makeMessage(index)...) }
+
+// ReceiveReply reads and verifies the reply to NewRequest(index).
+func ReceiveReply(reader io.Reader, index int) error { return receiveMessage(reader, index) }
 
 // Exchange sends one message, and returns when its reply has arrived.
 func (e Echo) Exchange(timeout time.Duration) error {
@@ -181,7 +187,7 @@ func (e Echo) Measure(ctx context.Context, schedule Schedule, timeout time.Durat
 	if ctx.Err() != nil {
 		return Latencies{}, ctx.Err()
 	}
-	return summarizeLatencies(samples, failures)
+	return SummarizeLatencies(samples, failures)
 }
 
 func makeMessage(index int) []byte {

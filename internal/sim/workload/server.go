@@ -24,6 +24,8 @@ type Mode byte
 const (
 	// ModeEcho returns what it receives.
 	ModeEcho Mode = 'e'
+	// ModeReply returns one message, and closes.
+	ModeReply Mode = 'r'
 	// ModeDownload sends the pattern without end.
 	ModeDownload Mode = 'd'
 	// ModeUpload reads a 4-byte transfer ID, and then verifies and counts the pattern.
@@ -86,6 +88,11 @@ func (s *Server) serveConnection(ctx context.Context, conn net.Conn) {
 	case ModeEcho:
 		// The wrappers hide splice, which holds a pipe for each idle connection.
 		_, _ = io.CopyBuffer(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}, make([]byte, 1024))
+	case ModeReply:
+		var message [messageBytes]byte
+		if _, err := io.ReadFull(conn, message[:]); err == nil {
+			_, _ = conn.Write(message[:])
+		}
 	case ModeDownload:
 		_ = SendPattern(conn)
 	case ModeUpload:
