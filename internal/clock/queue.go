@@ -1,9 +1,6 @@
 package clock
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
 // Never is later than every reading of a clock.
 const Never = Instant(math.MaxInt64)
@@ -24,28 +21,6 @@ func (t *Timer) IsScheduled() bool { return t.position != 0 }
 // It is not safe for concurrent use.
 type Queue struct {
 	timers []heapEntry
-	// MeasureGrace returns for how long an answer may be late because the
-	// process that advances the queue is short of CPU. It is nil in simulated time.
-	MeasureGrace func() time.Duration
-}
-
-// ExtendWait returns now if a wait that started at startedAt has
-// outlasted the process's own lateness, and otherwise when to ask again.
-func (q *Queue) ExtendWait(now, startedAt Instant) Instant {
-	if q.MeasureGrace == nil {
-		return now
-	}
-	grace := q.MeasureGrace()
-	return max(now, min(startedAt.Add(grace), now.Add(grace/4)))
-}
-
-// ExtendDeadline is ExtendWait for a limit that ends something for good. It
-// returns now only once deadline has passed by more than the process's own lateness.
-func (q *Queue) ExtendDeadline(now, deadline Instant) Instant {
-	if now < deadline {
-		return deadline
-	}
-	return q.ExtendWait(now, deadline)
 }
 
 // Schedule sets the deadline of timer. Never cancels it.

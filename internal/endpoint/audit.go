@@ -45,9 +45,7 @@ func (a *association) scheduleTimer() {
 
 func (a *association) handleTimer(now clock.Instant) {
 	l := a.listener
-	timers := l.endpoint.config.Timers
-	expiresAt := timers.ExtendDeadline(now, a.expiresAt)
-	if now >= expiresAt {
+	if now >= a.expiresAt {
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
 		// The timer is due again until no stream is left.
 		for range min(a.streams.Len(), stepSize) {
@@ -62,10 +60,10 @@ func (a *association) handleTimer(now clock.Instant) {
 		l.associations.Delete(a.associationKey)
 		return
 	}
-	if now >= a.audit.dueAt && now < expiresAt {
+	if now >= a.audit.dueAt && now < a.expiresAt {
 		a.sendAudit(now)
 	}
-	timers.Schedule(&a.timer, min(a.audit.dueAt, expiresAt))
+	a.scheduleTimer()
 }
 
 // sendAudit lists the open streams' circuits, on another route than the last time.

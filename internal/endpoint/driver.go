@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -42,7 +41,7 @@ type Driver struct {
 
 // NewDriver returns an unlocked Driver.
 func NewDriver() *Driver {
-	d := &Driver{wakeAt: clock.Never, timers: clock.Queue{MeasureGrace: admission.MeasureGrace}}
+	d := &Driver{wakeAt: clock.Never}
 	d.timer = eventloop.NewTask(eventloop.Normal, d.fireTimers)
 	return d
 }

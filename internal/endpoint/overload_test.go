@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
@@ -29,26 +28,6 @@ func TestSkippedHandshakeIsRepeated(t *testing.T) {
 	}
 }
 
-func TestOwnLatenessCausesNoProbe(t *testing.T) {
-	const grace = time.Second
-	n := newNetwork(t, 1, Config{})
-	client, host := n.connect(DialOptions{})
-	n.run(time.Second)
-	n.timers.MeasureGrace = func() time.Duration { return grace }
-	n.setRouteDown(0, true)
-	n.setRouteDown(1, true)
-	frames := n.capture()
-	must(client.Write(n.now, []byte("request")))
-	if n.run(grace - time.Millisecond); len(*frames) != 1 {
-		t.Errorf("frame_count=%d within the grace, expected 1", len(*frames))
-	}
-	n.setRouteDown(0, false)
-	n.setRouteDown(1, false)
-	if n.run(grace); n.readAll(host) != "request" {
-		t.Error("the stream did not repair the loss after the grace")
-	}
-}
-
 func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
 	for _, stallDuration := range []time.Duration{slowClientLimit - time.Minute, slowClientLimit + time.Minute} {
 		n := newNetwork(t, 1, Config{})
@@ -65,35 +44,6 @@ func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
 		isDelivered := !host.HasEnded() && n.readAll(client.Stream) == "push"
 		if expected := stallDuration < slowClientLimit; isDelivered != expected {
 			t.Errorf("stall_duration=%s: is_delivered=%t error=%v, expected %t", stallDuration, isDelivered, host.Err(), expected)
-		}
-	}
-}
-
-func TestOwnLatenessEndsNoStream(t *testing.T) {
-	const grace = 2 * time.Minute
-	for name, start := range map[string]func(n *network, client *dial, host *Stream){
-		"no audit is answered": func(*network, *dial, *Stream) {},
-		"no ping is answered": func(n *network, client *dial, host *Stream) {
-			must(client.Write(n.now, []byte("request")))
-			must(host.Write(n.now, []byte("push")))
-		},
-		"the client does not resume": func(n *network, client *dial, _ *Stream) {
-			n.intercept = nil
-			n.sendClosed(protocol.RouteFirst, client.label.Sequence, apierror.New(apierror.CircuitLost, "gone"))
-		},
-	} {
-		n := newNetwork(t, 1, Config{})
-		client, host := n.connect(DialOptions{})
-		n.run(time.Minute)
-		n.intercept = func(*testFrame) bool { return false }
-		start(n, client, host)
-		n.run(10 * time.Second)
-		n.timers.MeasureGrace = func() time.Duration { return grace }
-		if n.run(grace - 10*time.Second); host.HasEnded() || client.HasEnded() {
-			t.Errorf("%s: errors %v and %v within the grace, expected none", name, host.Err(), client.Err())
-		}
-		if n.run(grace); !host.HasEnded() {
-			t.Errorf("%s: the host's stream outlasts its limit and the grace", name)
 		}
 	}
 }
@@ -123,7 +73,6 @@ func TestOneStallDoesNotDelayLaterRepairsAsLong(t *testing.T) {
 	n.run(time.Second)
 	// Both processes stop for 20 s while the data is on its way.
 	must(client.Write(n.now, getContent(0, 4<<10)))
-	n.timers.MeasureGrace = func() time.Duration { return time.Minute }
 	n.intercept = func(frame *testFrame) bool {
 		held := *frame
 		n.schedule(20*time.Second, func() { n.deliver(held) })
@@ -132,7 +81,6 @@ func TestOneStallDoesNotDelayLaterRepairsAsLong(t *testing.T) {
 	n.run(time.Second)
 	n.intercept = nil
 	n.run(20 * time.Second)
-	n.timers.MeasureGrace = nil
 	n.readAll(host)
 	n.setRouteDown(protocol.RouteFirst, true)
 	must(client.Write(n.now, []byte("request")))

@@ -169,7 +169,7 @@ func (s *Stream) flush(now clock.Instant) {
 		s.end(now, nil)
 	}
 	machine.Flush(now)
-	if deadline := min(machine.Deadline(), active.timers.ExtendDeadline(now, active.expiresAt)); deadline.Sub(now) > maxLazyTimerDistance {
+	if deadline := min(machine.Deadline(), active.expiresAt); deadline.Sub(now) > maxLazyTimerDistance {
 		active.timers.Schedule(&active.timer, deadline)
 	} else {
 		active.timers.ScheduleBy(&active.timer, deadline)
@@ -186,17 +186,15 @@ func (s *Stream) notifyObserver() {
 }
 
 func (s *Stream) handleTimer(now clock.Instant) {
-	timers := s.active.timers
-	if now >= timers.ExtendDeadline(now, s.active.expiresAt) {
+	if now >= s.active.expiresAt {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the client lost its circuit and did not resume"))
 		return
 	}
 	silence := s.activate().MeasureSilence(now)
-	if !s.HasEnded() && now >= timers.ExtendDeadline(now, now.Add(s.side.selectSilenceLimit()-silence)) {
+	if !s.HasEnded() && silence >= s.side.selectSilenceLimit() {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}
-	s.activate().Excuse(now, timers)
 	isOverdue := s.activate().Advance(now)
 	s.update(now)
 	if isOverdue && !s.HasEnded() {

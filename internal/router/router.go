@@ -10,7 +10,6 @@ import (
 	"net"
 	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
@@ -115,7 +114,6 @@ func Start(options Options) (*Router, error) {
 		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
 		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
 	})
-	r.node.Timers.MeasureGrace = admission.MeasureGrace
 	r.runStep(nil, func(now clock.Instant) {
 		r.handleConfig(state.Config(), true)
 		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })

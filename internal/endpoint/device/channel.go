@@ -244,11 +244,6 @@ func (c *Channel) computeCheckDeadline(after clock.Instant) clock.Instant {
 
 func (c *Channel) handleTimer(now clock.Instant) {
 	if deadline := c.computeCheckDeadline(c.receivedAt); deadline <= now {
-		timers := c.machine().config.Timers
-		if until := timers.ExtendWait(now, deadline.Add(-overdueMargin)); until > now {
-			timers.Schedule(&c.timer, until)
-			return
-		}
 		c.attachment.expect(now)
 	}
 	c.scheduleCheck(now)

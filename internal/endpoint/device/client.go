@@ -7,12 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -24,8 +21,6 @@ const (
 	// directoryTimeout covers a silent name server and a slow path.
 	directoryTimeout     = 30 * time.Second
 	shutdownPollInterval = 5 * time.Millisecond
-	// minAdmissionTimeout keeps a short pause of the process from failing an operation before its deadline.
-	minAdmissionTimeout = time.Second
 )
 
 // Options configures a Client.
@@ -50,7 +45,7 @@ type Options struct {
 // timer, and on Linux no goroutine. It is safe for concurrent use.
 type Client struct {
 	options Options
-	// driver is the lock of machine, observed and hasLoggedIn.
+	// driver is the lock of machine and observed.
 	driver  *endpoint.Driver
 	machine *Machine
 	saver   *pki.Saver
@@ -59,9 +54,6 @@ type Client struct {
 	cancel   context.CancelFunc
 	// observed is closed once OnLogin has returned for every login so far. It is nil before the first.
 	observed chan struct{}
-	// hasNewSession says that no operation has started since the first login, which was for the sake of that operation.
-	hasNewSession atomic.Bool
-	hasLoggedIn   bool
 }
 
 // NewClient returns a Client that connects on first use.
@@ -100,16 +92,9 @@ func (c *Client) Run(function func(now clock.Instant, machine *Machine)) {
 }
 
 // Await starts an operation with the lock held, and returns the error that it passes to done.
-// If ctx ends first, the operation is canceled. It fails with OVERLOADED, unstarted, if the process stays short of CPU.
+// If ctx ends first, the operation is canceled.
 func (c *Client) Await(ctx context.Context, start func(now clock.Instant, machine *Machine, done func(error)) Cancel) error {
 	if err := ctx.Err(); err != nil {
-		return err
-	}
-	wait := admission.Wait
-	if c.hasNewSession.Swap(false) {
-		wait = admission.WaitToContinue
-	}
-	if err := wait(ctx, computeAdmissionTimeout(ctx)); err != nil {
 		return err
 	}
 	type outcome struct {
@@ -133,15 +118,6 @@ func (c *Client) Await(ctx context.Context, start func(now clock.Instant, machin
 		c.Run(func(now clock.Instant, _ *Machine) { cancel(now, ctx.Err()) })
 		return (<-outcomes).err
 	}
-}
-
-// computeAdmissionTimeout returns a third of the time until the deadline of ctx. An
-// operation that started later would rarely complete, and would prolong the overload.
-func computeAdmissionTimeout(ctx context.Context) time.Duration {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return max(time.Until(deadline)/3, minAdmissionTimeout)
-	}
-	return math.MaxInt64
 }
 
 // Done is closed by Close.
@@ -219,10 +195,6 @@ func (o *shellOutput) SaveCredentials(credentials *pki.Credentials) { o.saver.Sa
 
 // ReportLogin calls OnLogin for one login after another.
 func (o *shellOutput) ReportLogin(login Login) {
-	if login.Err == nil && !o.hasLoggedIn {
-		o.hasLoggedIn = true
-		o.hasNewSession.Store(true)
-	}
 	if o.options.OnLogin == nil {
 		return
 	}

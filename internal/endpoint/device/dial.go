@@ -240,11 +240,6 @@ func (d *dial) handleTimeout(now clock.Instant) {
 	if d.channel.stream.IsAnswered() {
 		return
 	}
-	timers := d.target.machine.config.Timers
-	if until := timers.ExtendWait(now, d.channel.attachedAt); until > now {
-		timers.Schedule(&d.timer, until)
-		return
-	}
 	d.handleSilence(now, apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", d.channel.remote.hostID, d.Service))
 }
 

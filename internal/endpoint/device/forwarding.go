@@ -33,7 +33,7 @@ func (a *Attachment) hasLostPing(now clock.Instant) bool {
 	if pingedAt == 0 || a.isSuspect {
 		return false
 	}
-	return m.hasReached(now, pingedAt.Add(a.computePingTimeout())) && m.hasReached(now, m.config.Timers.ExtendWait(now, pingedAt))
+	return m.hasReached(now, pingedAt.Add(a.computePingTimeout()))
 }
 
 func (a *Attachment) computePingTimeout() time.Duration {
@@ -61,7 +61,7 @@ func (c *Channel) checkForwarding(now clock.Instant) {
 		m.wakeBy(now.Add(a.computePingTimeout()))
 	}
 	c.overdueAt = cmp.Or(c.overdueAt, now)
-	hasTimedOut := now.Sub(c.overdueAt) >= stallTimeout && m.config.Timers.ExtendWait(now, c.overdueAt) <= now
+	hasTimedOut := now.Sub(c.overdueAt) >= stallTimeout
 	if hasTimedOut && check.forwardedAt < c.overdueAt && now >= m.selection.returnAt && c.remote.isOnline() {
 		check.stalledUntil = now.Add(lingerTime)
 		m.invalidate(now)

@@ -103,7 +103,6 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 		a.isAwaited = true
 		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(connectStagger)))
 	}
-	a.detector.Excuse(now, m.config.Timers)
 	if a.detector.Check(now) || now >= a.computePingDeadline() {
 		a.sendPing(now)
 	}

@@ -107,7 +107,7 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 			isForeground = isForeground || !channel.attachment.isHealthy(now)
 		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout(now))):
 			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
-		case channel.isDetached() && m.hasReached(now, m.config.Timers.ExtendDeadline(now, channel.lostAt.Add(maxDetachedTime))):
+		case channel.isDetached() && m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
 			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
 			channel.stream.Fail(now, m.joinLastError(cause, cmp.Or(r.retry.err, r.lossCause)))
 		default:

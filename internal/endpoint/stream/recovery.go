@@ -156,13 +156,6 @@ func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
 // PingCount returns the pings that were sent since the peer was last heard.
 func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
-// Excuse precedes Advance. It postpones a timeout for as long as the lateness of the process that runs timers can explain it.
-func (m *Machine) Excuse(now clock.Instant, timers *clock.Queue) {
-	if r := &m.recovery; now >= r.overdueAt {
-		r.overdueAt = timers.ExtendWait(now, r.armedAt)
-	}
-}
-
 // PostponeOpen repeats no open before deadline, because the listener holds one.
 func (m *Machine) PostponeOpen(deadline clock.Instant) {
 	if m.link == linkOpening {

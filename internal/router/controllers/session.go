@@ -129,7 +129,6 @@ func (s *Session) sendProbe(now clock.Instant) {
 func (s *Session) checkLiveness(now clock.Instant) {
 	wasResponsive := s.IsResponsive()
 	s.detector.Receive(s.conn.LastReceived())
-	s.detector.Excuse(now, &s.pool.Timers)
 	if s.detector.Check(now) {
 		s.sendProbe(now)
 	}

@@ -191,7 +191,7 @@ func (s *Server) sweepDevices(now clock.Instant) {
 	s.sweptAt = now
 	for _, device := range s.devices.CloneValues() {
 		dueAt := device.conn.LastReceived().Add(device.keepalive)
-		if !wasPaused && now.Sub(dueAt) > protocol.KeepaliveGrace && s.Timers.ExtendWait(now, dueAt) == now {
+		if !wasPaused && now.Sub(dueAt) > protocol.KeepaliveGrace {
 			s.Remove(now, device, false)
 		} else if device.client.SessionExpiryMs() != device.reportedExpiryMs {
 			s.unreported.Set(device.keyPrefix, device)

@@ -87,7 +87,6 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 // checkLiveness is the link's timer.
 func (l *Link) checkLiveness(now clock.Instant) {
 	l.detector.Receive(l.conn.LastReceived())
-	l.detector.Excuse(now, &l.table.Timers)
 	if l.detector.Check(now) {
 		l.sendProbe(now)
 	}
@@ -107,7 +106,7 @@ func (l *Link) checkAnswer(now clock.Instant) {
 	if l.answerDueAt == 0 || now < l.answerDueAt {
 		return
 	}
-	wasPaused := now.Sub(l.answerDueAt) > edgeTimers.MinMargin || l.table.Timers.ExtendWait(now, l.probedAt) > now
+	wasPaused := now.Sub(l.answerDueAt) > edgeTimers.MinMargin
 	l.hasLostProbe = l.hasLostProbe || !wasPaused
 	l.answerDueAt = 0
 	l.sendProbe(now)

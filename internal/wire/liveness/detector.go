@@ -53,8 +53,6 @@ type Detector struct {
 	probeAt clock.Instant
 	// probedAt is when the probe was sent that nothing has followed, or clock.Never.
 	probedAt clock.Instant
-	// excusedUntil postpones the verdict on that probe.
-	excusedUntil clock.Instant
 	// timeoutShift is the number of doublings of the timeout, as of penalizedAt.
 	timeoutShift int
 	penalizedAt  clock.Instant
@@ -87,7 +85,6 @@ func (d *Detector) Receive(at clock.Instant) {
 	d.receivedAt = at
 	d.probeAt = at.Add(d.config.IdleInterval)
 	d.probedAt = clock.Never
-	d.excusedUntil = 0
 }
 
 // Expect causes a probe at deadline unless the peer is heard before then.
@@ -110,19 +107,9 @@ func (d *Detector) Deadline() clock.Instant {
 	case d.probedAt == clock.Never:
 		return d.probeAt
 	case d.state == Alive:
-		return max(d.probedAt.Add(d.Timeout(d.probedAt)), d.excusedUntil)
+		return d.probedAt.Add(d.Timeout(d.probedAt))
 	default:
-		return max(d.probedAt.Add(max(d.config.CloseTimeout, 4*d.Timeout(d.probedAt))), d.excusedUntil)
-	}
-}
-
-// Excuse precedes Check. It postpones a verdict for as long as the lateness of the process that runs timers can explain it.
-func (d *Detector) Excuse(now clock.Instant, timers *clock.Queue) {
-	if d.probedAt == clock.Never {
-		return
-	}
-	if until := timers.ExtendWait(now, d.probedAt); until > now {
-		d.excusedUntil = until
+		return d.probedAt.Add(max(d.config.CloseTimeout, 4*d.Timeout(d.probedAt)))
 	}
 }
 
