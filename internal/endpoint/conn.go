@@ -31,6 +31,8 @@ type Conn struct {
 	done         chan struct{}
 	isDoneClosed bool
 	isClosed     bool
+	// presentedMask marks the attributes that PeerAttributes has returned. See splitAttributes.
+	presentedMask uint32
 }
 
 // operation is a direction of a Conn.
@@ -247,11 +249,16 @@ func (c *Conn) Destination() string { return c.stream.Destination() }
 func (c *Conn) PeerName() string { return c.stream.PeerName() }
 
 // PeerAttributes returns the verified attributes of the client at a host, and nil at a client.
+// The stream is reset if the client loses one of them.
 func (c *Conn) PeerAttributes() []string {
-	if caller := c.stream.Caller(); caller != nil {
-		return caller.Attributes()
+	c.driver.Lock()
+	defer c.driver.Unlock()
+	if c.stream.Caller() == nil {
+		return nil
 	}
-	return nil
+	kept, keptMask, _ := c.stream.side.getEndpoint().splitAttributes(c.stream.Caller())
+	c.presentedMask |= keptMask
+	return kept
 }
 
 // LocalAddr returns the client's identity name, or the host's service name.

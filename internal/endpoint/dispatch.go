@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -171,7 +172,7 @@ func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32) 
 	source.seen.Add(number)
 	verifier, err := l.endpoint.trust.NewVerifier()
 	if err == nil {
-		err = verifier.CheckCaller(source.caller)
+		err = cmp.Or(verifier.CheckCaller(source.caller), l.checkRanges())
 	}
 	if errors.Is(err, apierror.UnknownKey) {
 		l.endpoint.requestKeyRefresh(now)

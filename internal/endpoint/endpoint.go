@@ -71,6 +71,9 @@ type Endpoint struct {
 	// accepts paces each identity's new streams, while sharing says that the listeners have several callers.
 	accepts *fairness.Pacer
 	sharing fairness.Sharing
+	// attributeLosses corrects the attributes of tokens. attributeTimer applies new entries to open streams.
+	attributeLosses map[ids.Identity]attributeLoss
+	attributeTimer  clock.Timer
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
 	// lateUntil is until when a new handshake is expected to be late, because the last one was.

@@ -56,6 +56,8 @@ type Listener struct {
 	// service is 0 until SetServiceID.
 	service ids.Service
 	routers []ids.Router
+	// ranges is nil until AdoptRanges.
+	ranges *wirev1.ServiceStatement
 
 	handshakes map[secure.SessionID]*handshake
 	sessions   table[secure.SessionID, session]

@@ -73,6 +73,26 @@ func VerifyListenerStatement(signed *wirev1.Signed, clusterID string, resolveKey
 	return verifyMessage(listenerStatementDomain, signed, clusterID, resolveKey, &wirev1.ListenerStatement{})
 }
 
+// SignServiceStatement returns statement under key.
+func SignServiceStatement(key SigningKey, clusterID string, statement *wirev1.ServiceStatement) *wirev1.Signed {
+	return signMessage(serviceDomain, key, clusterID, statement)
+}
+
+// VerifyServiceStatement is VerifyListenerStatement for a service.
+func VerifyServiceStatement(signed *wirev1.Signed, clusterID string, resolveKey KeyResolver) (*wirev1.ServiceStatement, error) {
+	return verifyMessage(serviceDomain, signed, clusterID, resolveKey, &wirev1.ServiceStatement{})
+}
+
+// SignAttributeStatement returns statement under key.
+func SignAttributeStatement(key SigningKey, clusterID string, statement *wirev1.AttributeStatement) *wirev1.Signed {
+	return signMessage(attributeDomain, key, clusterID, statement)
+}
+
+// VerifyAttributeStatement is VerifyListenerStatement for attributes, which have no expiry.
+func VerifyAttributeStatement(signed *wirev1.Signed, clusterID string, resolveKey KeyResolver) (*wirev1.AttributeStatement, error) {
+	return verifyMessage(attributeDomain, signed, clusterID, resolveKey, &wirev1.AttributeStatement{})
+}
+
 // SignGrantStatement returns grant under key.
 func SignGrantStatement(key SigningKey, clusterID string, grant *wirev1.Grant) *wirev1.Signed {
 	return signMessage(grantDomain, key, clusterID, grant)
@@ -106,5 +126,11 @@ func HashDestinations(addresses, ports []string) []byte {
 		}
 	}
 	digest := sha256.Sum256(encoded)
+	return digest[:]
+}
+
+// HashTarget returns the digest of a terminator's target, which is "" if it forwards.
+func HashTarget(target string) []byte {
+	digest := sha256.Sum256([]byte(target))
 	return digest[:]
 }

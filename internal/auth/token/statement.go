@@ -18,6 +18,8 @@ const (
 	clusterEpochDomain      = "holdfast cluster epoch v1\x00"
 	listenerDomain          = "holdfast listener v1\x00"
 	listenerStatementDomain = "holdfast listener statement v1\x00"
+	serviceDomain           = "holdfast service statement v1\x00"
+	attributeDomain         = "holdfast attribute statement v1\x00"
 	grantDomain             = "holdfast grant v1\x00"
 	timeDomain              = "holdfast time v1\x00"
 	keySetDomain            = "holdfast key set v1\x00"

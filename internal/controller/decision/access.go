@@ -20,7 +20,8 @@ type Access struct {
 	Ingress ids.Router
 	Egress  ids.Router
 	Service ids.Service
-	// Terminator is the ID of a terminator that Egress hosts itself. Host is then zero.
+	// Terminator is the ID of a terminator that Egress hosts itself. Host.ID is then 0, and
+	// Host.KeyPrefix identifies the target.
 	Terminator uint32
 }
 
@@ -88,7 +89,7 @@ func (s *State) Check(access *Access) Denial {
 		return DialForbidden
 	case hasHost && hasService && !snapshot.CanBind(host.ID, access.Service):
 		return BindForbidden
-	case access.Terminator != 0 && !snapshot.HostsTerminator(access.Egress, access.Service, access.Terminator):
+	case access.Terminator != 0 && !snapshot.HostsTerminator(access.Egress, access.Service, access.Terminator, access.Host.KeyPrefix):
 		return TerminatorUnknown
 	case access.Client.SessionExpired && (service.GetCloseOnSessionExpiry() || s.requiresSession(&client)):
 		return ClientSessionExpired

@@ -37,6 +37,7 @@ type Authority struct {
 	limits      atomic.Pointer[versionedLimits]
 	sessions    sessionCache
 	beacons     beaconCache
+	statements  statementCache
 	keySet      atomic.Pointer[certifiedKeySet]
 }
 

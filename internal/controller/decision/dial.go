@@ -15,12 +15,13 @@ import (
 // maxConfirmedServices bounds Confirmation.ServiceIds. A dial of any other service asks a controller.
 const maxConfirmedServices = 4096
 
-func (s *State) newConfirmation(identity *store.Identity, view *policy.View, sessionExpiryMs int64) *wirev1.Confirmation {
+func (a *Authority) newConfirmation(state *State, identity *store.Identity, view *policy.View, sessionExpiryMs int64) *wirev1.Confirmation {
 	return &wirev1.Confirmation{
-		SessionExpiryMs: sessionExpiryMs,
-		ExpiryMs:        s.ServeDeadlineMs(),
-		ServiceIds:      view.ServiceIDs[:min(len(view.ServiceIDs), maxConfirmedServices)],
-		RequiresSession: identity.Staff != nil,
+		SessionExpiryMs:    sessionExpiryMs,
+		ExpiryMs:           state.ServeDeadlineMs(),
+		ServiceIds:         view.ServiceIDs[:min(len(view.ServiceIDs), maxConfirmedServices)],
+		RequiresSession:    identity.Staff != nil,
+		AttributeStatement: a.signAttributes(state, identity.ID),
 	}
 }
 
@@ -44,7 +45,7 @@ func (a *Authority) ConfirmSession(state *State, ingress ids.Router, check *wire
 	if err := state.Authorize(&Access{Client: NewParty(&identity), Ingress: ingress}, ""); err != nil {
 		return nil, err
 	}
-	return state.newConfirmation(&identity, state.Snapshot.View(identity.ID), sessionExpiryMs), nil
+	return a.newConfirmation(state, &identity, state.Snapshot.View(identity.ID), sessionExpiryMs), nil
 }
 
 // AuthorizeDial decides the client's end of a dial through ingress. The reply lacks its ticket and routes.
@@ -68,7 +69,7 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 		return nil, 0, err
 	}
 	view := state.Snapshot.View(identity.ID)
-	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), Confirmation: state.newConfirmation(&identity, view, session.expiryMs())}
+	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), Confirmation: a.newConfirmation(state, &identity, view, session.expiryMs())}
 	if !isListed(&session, request.Token, view, access.Service) {
 		key, err := a.selectSigningKey(state.Snapshot)
 		if err != nil {

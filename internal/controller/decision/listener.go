@@ -24,7 +24,7 @@ const (
 type ListenerClaim struct {
 	Service ids.Service
 	Binding ids.Binding
-	// Host, HostKey and Proof are zero if Router hosts the configured Terminator, and those two otherwise.
+	// Host and Proof are zero if Router hosts the configured Terminator, and those two otherwise. HostKey is as in Presence.
 	Host         ids.Identity
 	Router       ids.Router
 	Terminator   uint32
@@ -46,7 +46,7 @@ type Listener struct {
 	statement          atomic.Pointer[Statement]
 }
 
-// Statement is an encoded, signed wirev1.ListenerStatement.
+// Statement is an encoded, signed wirev1.ListenerStatement or wirev1.ServiceStatement.
 type Statement struct {
 	Encoded  []byte
 	ExpiryMs int64
@@ -67,11 +67,8 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 		return nil, err
 	}
 	deadlineMs := state.ServeDeadlineMs()
-	if cached := listener.statement.Load(); cached != nil && cached.service == service && cached.signer == key.ID {
-		gainMs := deadlineMs - cached.ExpiryMs
-		if gainMs >= 0 && gainMs <= max(0, deadlineMs-state.Status.ClusterTime.UnixMilli())/statementReuseDivisor {
-			return cached, nil
-		}
+	if cached := listener.statement.Load(); cached.isReusable(state, service, key.ID) {
+		return cached, nil
 	}
 	signed := token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
 		ServiceId:        service.Id,

@@ -108,7 +108,7 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		RenewBeforeMs:    renewBeforeMs,
 		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(request.Device.CertificateExpiryMs), now, renewBeforeMs),
 		KeySet:           keySet.selectUnlessHeld(request.KeySetHash),
-		Confirmation:     state.newConfirmation(identity, view, session.ExpiresAt.UnixMilli()),
+		Confirmation:     a.newConfirmation(state, identity, view, session.ExpiresAt.UnixMilli()),
 	}, nil
 }
 

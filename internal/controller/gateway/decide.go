@@ -69,6 +69,9 @@ func (r *request) decide(state *decision.State) (*wirev1.ControllerMessage, erro
 			return nil, err
 		}
 		reply, err := state.Revalidate(c.id, body.Revalidate)
+		if err == nil {
+			reply.AttributeStatements = g.authority.CollectAttributeStatements(state, body.Revalidate.Accesses)
+		}
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: reply}}, err
 	case *wirev1.RouterMessage_Blocks:
 		reply, err := g.acceptBlocks(body.Blocks)

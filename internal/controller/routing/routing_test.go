@@ -109,6 +109,10 @@ func (n *testNetwork) bindHost(host uint32, routers ...uint32) {
 }
 
 // SignListener implements ListenerSigner without checking the proof.
+func (n *testNetwork) SignService(state *decision.State, _ *apiv1.Service) (*decision.Statement, error) {
+	return &decision.Statement{ExpiryMs: state.ServeDeadlineMs()}, nil
+}
+
 func (n *testNetwork) SignListener(*decision.State, *decision.Listener) (*decision.Statement, error) {
 	return &decision.Statement{}, nil
 }

@@ -121,12 +121,11 @@ func checkPresence(presence *wirev1.Presence, terminatorCount int) error {
 }
 
 func newClaim(router ids.Router, key terminatorKey, presence *wirev1.Presence) decision.ListenerClaim {
-	claim := decision.ListenerClaim{Service: key.service, Binding: key.binding, Host: key.host, HandshakeKey: string(presence.HandshakeKey)}
+	claim := decision.ListenerClaim{Service: key.service, Binding: key.binding, Host: key.host, HostKey: string(presence.HostKey), HandshakeKey: string(presence.HandshakeKey)}
 	if key.host == 0 {
 		claim.Router = router
 		claim.Terminator = presence.TerminatorId
 	} else {
-		claim.HostKey = string(presence.HostKey)
 		claim.Proof = string(presence.Proof)
 	}
 	return claim

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -24,6 +25,7 @@ const (
 // ListenerSigner vouches for listeners. *decision.Authority is one.
 type ListenerSigner interface {
 	SignListener(state *decision.State, listener *decision.Listener) (*decision.Statement, error)
+	SignService(state *decision.State, service *apiv1.Service) (*decision.Statement, error)
 }
 
 // TicketBatch builds the tickets of one reply, which share their route entries. It is not safe for concurrent use.
@@ -55,12 +57,17 @@ type Offer struct {
 // also lists binding if that is online. The only error is that of a controller that cannot sign.
 func (b *TicketBatch) BuildOffer(id ids.Service, binding ids.Binding) (Offer, error) {
 	service := b.state.Snapshot.Service(id)
+	statement, err := b.signer.SignService(b.state, service)
+	if err != nil {
+		return Offer{}, err
+	}
 	b.network.notePartialTicket(id)
 	listeners := b.network.readSelection(b.finder.graph, b.state, id)
 	offer := Offer{Ticket: &wirev1.Ticket{
 		ServiceId:            service.Id,
 		ServiceName:          service.Name,
-		ExpiryMs:             b.state.ServeDeadlineMs(),
+		ExpiryMs:             statement.ExpiryMs,
+		ServiceStatement:     statement.Encoded,
 		PresenceDigest:       listeners.digest,
 		CloseOnSessionExpiry: service.CloseOnSessionExpiry,
 	}}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
@@ -36,9 +37,11 @@ func (s *Snapshot) allows(action apiv1.Action, identityID, targetID uint32) bool
 func (s *Snapshot) TerminatorByID(id uint32) *apiv1.Terminator { return s.terminators.rows.Get(id) }
 
 // HostsTerminator reports whether the terminator with the given ID is configured for router and service.
-func (s *Snapshot) HostsTerminator(router ids.Router, service ids.Service, id uint32) bool {
+// targetHash is the token.KeyPrefix of the token.HashTarget that it must have, or 0 for any target.
+func (s *Snapshot) HostsTerminator(router ids.Router, service ids.Service, id uint32, targetHash uint64) bool {
 	terminator := s.terminators.rows.Get(id)
-	return terminator != nil && terminator.RouterId == uint32(router) && terminator.ServiceId == uint32(service)
+	return terminator != nil && terminator.RouterId == uint32(router) && terminator.ServiceId == uint32(service) &&
+		(targetHash == 0 || targetHash == token.KeyPrefix(token.HashTarget(terminator.Target)))
 }
 
 // View returns the services that identity may dial, or nil if it is absent or blocked.

@@ -54,6 +54,8 @@ type revocationHistory struct {
 	// commonIndex is the last index that this store published before the current cluster epoch, or 0. It was
 	// committed, so every controller of the earlier epoch had the same entries up to it.
 	commonIndex uint64
+	// attributeLosses holds each AttributeLossIndex.
+	attributeLosses persistent.Vector[uint64]
 }
 
 type historyEntry struct {
@@ -123,7 +125,7 @@ func (e *edit) recordRevocations() {
 		}
 	}
 	revocations.addServices(old, current)
-	revocations.addIdentities(&old.identities, &current.identities)
+	revocations.Identities = append(revocations.Identities, e.recordIdentityLosses()...)
 	if revocations.normalize(); !revocations.IsEmpty() {
 		e.accessVersion = e.index
 		e.history.add(e.owner, &historyEntry{e.index, revocations})
@@ -184,7 +186,15 @@ func (r *Revocations) addServices(old, current *Snapshot) {
 	}
 }
 
-func (r *Revocations) addIdentities(old, current *identityTable) {
+// AttributeLossIndex returns the last index at which the identity lost an attribute. It is 0 if
+// there is none since the state that this store was loaded from.
+func (s *Snapshot) AttributeLossIndex(id ids.Identity) uint64 {
+	return s.history.attributeLosses.Get(uint32(id))
+}
+
+// recordIdentityLosses updates attributeLosses, and returns the identities that may have lost a permission.
+func (e *edit) recordIdentityLosses() (affected []ids.Identity) {
+	old, current := &e.base.identities, &e.identities
 	for firstID, page := range old.pages.NotSharedWith(&current.pages) {
 		for offset := range page.rows {
 			before := &page.rows[offset]
@@ -193,12 +203,19 @@ func (r *Revocations) addIdentities(old, current *identityTable) {
 			}
 			id := firstID + uint32(offset)
 			_, after := current.findRow(id)
-			if after == nil || after.has(flagBlocked) && !before.has(flagBlocked) ||
+			hasLostAttribute := after != nil &&
+				!policy.ContainsAll(current.attributes.findAttributes(after.attributeSet), old.attributes.findAttributes(before.attributeSet))
+			if hasLostAttribute {
+				e.history.attributeLosses.Set(e.owner, id, e.index)
+			} else if after == nil {
+				e.history.attributeLosses.Set(e.owner, id, 0)
+			}
+			if after == nil || hasLostAttribute || after.has(flagBlocked) && !before.has(flagBlocked) ||
 				before.has(flagEnrolled) && after.keyIndex != before.keyIndex ||
-				current.staff.Get(id) != nil && old.staff.Get(id) == nil ||
-				!policy.ContainsAll(current.attributes.findAttributes(after.attributeSet), old.attributes.findAttributes(before.attributeSet)) {
-				r.Identities = append(r.Identities, ids.Identity(id))
+				current.staff.Get(id) != nil && old.staff.Get(id) == nil {
+				affected = append(affected, ids.Identity(id))
 			}
 		}
 	}
+	return affected
 }

@@ -106,6 +106,9 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		}
 		b.isBound = true
 		b.tokenSerial = serial
+		if lifetime, _ := l.endpoint.MeasureRangesLifetime(); lifetime > 2*protocol.HeartbeatInterval {
+			b.refreshAt = min(b.refreshAt, now.Add(lifetime/2))
+		}
 		a.needsController = false
 		a.router.forbidden = retry{}
 		l.firstBoundAt = cmp.Or(l.firstBoundAt, max(now, 1))
@@ -142,10 +145,9 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 		return apierror.New(apierror.Unavailable, "the statement for binding=%x does not match the listener or the reply's addresses and ports", statement.Binding)
 	}
 	m.knownIndex = max(m.knownIndex, statement.Index)
+	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{Index: statement.Index, ExpiryMs: statement.ExpiryMs, Addresses: reply.Addresses, Ports: reply.Ports})
 	if statement.Index >= l.index {
 		l.index = statement.Index
-		l.addresses = reply.Addresses
-		l.ports = reply.Ports
 		l.endpoint.SetServiceID(ids.Service(statement.ServiceId))
 	}
 	return nil

@@ -37,9 +37,8 @@ type Listener struct {
 	bindings []*binding
 	// routers is the last argument of endpoint.SetRouters.
 	routers []ids.Router
-	// addresses and ports are the service's, as of index.
-	addresses, ports []string
-	index            uint64
+	// index is that of the newest bind.
+	index uint64
 
 	// started is non-nil until the outcome of Listen is known. firstBoundAt is 0 before the first binding.
 	started                 func(*Listener, error)
@@ -99,6 +98,7 @@ func (l *Listener) createEndpoint() error {
 	credentials := m.Credentials()
 	l.endpoint = created
 	l.routers = nil
+	l.index = 0
 	l.id = created.Binding()
 	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.id, created.HandshakeKey())
 	return nil
@@ -136,7 +136,7 @@ func (l *Listener) Routers() []string {
 func (l *Listener) StreamCount() int { return l.endpoint.StreamCount() }
 
 // Destinations returns the service's addresses and ports, as a controller has signed them.
-func (l *Listener) Destinations() (addresses, ports []string) { return l.addresses, l.ports }
+func (l *Listener) Destinations() (addresses, ports []string) { return l.endpoint.Ranges() }
 
 func (b *binding) isOffered() bool { return b.isBound && !b.isWithdrawn }
 

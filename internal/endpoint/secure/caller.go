@@ -12,10 +12,13 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
+// indexSize is the size of the index in Caller.texts.
+const indexSize = 8
+
 // Caller is a device whose token and key a listener has verified. It is immutable.
 type Caller struct {
 	Identity ids.Identity
-	// nameSize is the size of the name, at the start of texts. Each attribute follows, after its size in two bytes.
+	// texts holds the token's index, the name of nameSize bytes, and each attribute after its size in two bytes.
 	// One string is a third of the objects that the collector would otherwise mark for each caller.
 	nameSize  uint32
 	texts     string
@@ -31,12 +34,15 @@ type Caller struct {
 func (c *Caller) TokenExpiry() time.Time { return time.UnixMilli(c.tokenExpiryMs) }
 
 // Name returns the identity's name.
-func (c *Caller) Name() string { return c.texts[:c.nameSize] }
+func (c *Caller) Name() string { return c.texts[indexSize:][:c.nameSize] }
 
-// Attributes returns the identity's attributes in a new slice.
+// Index returns the log index at which the token was issued.
+func (c *Caller) Index() uint64 { return binary.BigEndian.Uint64([]byte(c.texts[:indexSize])) }
+
+// Attributes returns the token's attributes in a new slice.
 func (c *Caller) Attributes() []string {
 	var attributes []string
-	input := cryptobyte.String(c.texts[c.nameSize:])
+	input := cryptobyte.String(c.texts[indexSize+c.nameSize:])
 	for attribute := cryptobyte.String(nil); input.ReadUint16LengthPrefixed(&attribute); {
 		attributes = append(attributes, string(attribute))
 	}
@@ -45,7 +51,7 @@ func (c *Caller) Attributes() []string {
 
 // encodeTexts returns Caller.texts. token.MaxSessionSize keeps each size within two bytes.
 func encodeTexts(session *token.Session) string {
-	texts := append(make([]byte, 0, 128), session.IdentityName...)
+	texts := append(binary.BigEndian.AppendUint64(make([]byte, 0, 128), session.Index), session.IdentityName...)
 	for _, attribute := range session.Attributes {
 		texts = append(binary.BigEndian.AppendUint16(texts, uint16(len(attribute))), attribute...)
 	}

@@ -179,3 +179,36 @@ func (t *Trust) VerifyListener(service string, encoded []byte) (*wirev1.Listener
 	}
 	return statement, nil
 }
+
+// VerifyService returns the content of an encoded, signed statement. It returns nil, with no
+// public-key work, if encoded is empty or isNeeded is false for the unverified content.
+func (t *Trust) VerifyService(encoded []byte, isNeeded func(*wirev1.ServiceStatement) bool) (*wirev1.ServiceStatement, error) {
+	return verifyIfNeeded(t, encoded, isNeeded, token.VerifyServiceStatement)
+}
+
+// VerifyAttributes is VerifyService for a statement of attributes.
+func (t *Trust) VerifyAttributes(encoded []byte, isNeeded func(*wirev1.AttributeStatement) bool) (*wirev1.AttributeStatement, error) {
+	return verifyIfNeeded(t, encoded, isNeeded, token.VerifyAttributeStatement)
+}
+
+func verifyIfNeeded[Content any, Message interface {
+	*Content
+	UnmarshalVT([]byte) error
+}](t *Trust, encoded []byte, isNeeded func(Message) bool, verify func(*wirev1.Signed, string, token.KeyResolver) (Message, error)) (Message, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	claimed := Message(new(Content))
+	signed, err := token.ParseSigned(encoded)
+	if err == nil {
+		err = claimed.UnmarshalVT(signed.Content)
+	}
+	if err != nil || !isNeeded(claimed) {
+		return nil, err
+	}
+	verifier, err := t.NewVerifier()
+	if err != nil {
+		return nil, err
+	}
+	return verify(signed, verifier.ClusterID, verifier.keys.resolve)
+}

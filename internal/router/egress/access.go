@@ -173,6 +173,11 @@ func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessa
 func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetRevalidate()
 	isDenied, isRouterForbidden := newSet(reply.GetDenied()), newSet(reply.GetRouterForbidden())
+	for _, entry := range entries {
+		if statement := reply.GetAttributeStatements()[uint32(entry.identity)]; statement != nil && e.isLive(entry) && entry.path.Len() > 0 {
+			e.sendToHost(entry, &wirev1.CircuitMessage{AttributeStatement: statement})
+		}
+	}
 	// The terminators' own verdicts come first, since they explain those of their accesses.
 	for _, isOwn := range []bool{true, false} {
 		for index, entry := range entries {
@@ -272,9 +277,14 @@ func (e *Egress) denyAccess(now clock.Instant, entry *access, reason *apiv1.Erro
 	message := &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Denied{
 		Denied: &wirev1.Denied{IdentityId: uint32(entry.identity), KeyPrefix: entry.keyPrefix, Error: reason},
 	}}
-	toHost := protocol.Header{Path: entry.path, Kind: protocol.KindMessage, Incarnation: entry.incarnation, Binding: entry.binding}
-	toIngress := toHost.NewReply(protocol.KindMessage)
+	toIngress := protocol.Header{Path: entry.path.Reverse(), Kind: protocol.KindMessage, IsReturn: true, Incarnation: entry.incarnation, Binding: entry.binding}
 	e.links.SendMessage(now, 0, &toIngress, message)
+	e.sendToHost(entry, message)
+}
+
+// sendToHost sends message ahead of the access's held frames.
+func (e *Egress) sendToHost(entry *access, message *wirev1.CircuitMessage) {
+	toHost := protocol.Header{Path: entry.path, Kind: protocol.KindMessage, Incarnation: entry.incarnation, Binding: entry.binding}
 	// Marshaling fails only for required fields, and proto3 has none.
 	body, _ := message.MarshalVT()
 	entry.terminator.host.conn.Send(toHost.Flow(), protocol.FrameRouted, protocol.FlagUrgent, toHost.Append(e.scratch[:0]), body)

@@ -50,8 +50,9 @@ type Host struct {
 	endpoint *endpoint.Endpoint
 	keys     keyRefresher
 	// configured is the last configuration. terminators also holds removed ones that still have streams.
-	configured  []*wirev1.HostedTerminator
-	terminators []*terminator
+	configured      []*wirev1.HostedTerminator
+	configuredIndex uint64
+	terminators     []*terminator
 	// restoreTimer starts the terminators again that the router has withdrawn.
 	restoreTimer  clock.Timer
 	lastRequestID uint64
@@ -81,6 +82,7 @@ func (h *Host) Configure(config *wirev1.RouterConfig) {
 	h.driver.Lock()
 	defer h.driver.Unlock()
 	h.configured = config.GetHosted()
+	h.configuredIndex = config.GetIndex()
 	h.applyConfiguration(h.driver.Now())
 }
 
@@ -94,7 +96,7 @@ func (h *Host) applyConfiguration(now clock.Instant) {
 			continue
 		}
 		if index := slices.IndexFunc(added, existing.hasSameTarget); index >= 0 {
-			existing.config.Store(added[index])
+			existing.adoptRanges(added[index])
 			added = slices.Delete(added, index, index+1)
 		} else {
 			existing.remove(now)

@@ -3,10 +3,11 @@ package hosting
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"slices"
-	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -19,8 +20,8 @@ import (
 // terminator is one HostedTerminator's listener and target.
 type terminator struct {
 	host *Host
-	// config changes only in its addresses and ports.
-	config   atomic.Pointer[wirev1.HostedTerminator]
+	// config never changes. The listener holds the current addresses and ports.
+	config   *wirev1.HostedTerminator
 	listener *endpoint.Listener
 	backend  *relay.Backend
 	// stopHealthChecks is called when isRemoved is set.
@@ -29,8 +30,7 @@ type terminator struct {
 }
 
 func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminator) error {
-	t := &terminator{host: h}
-	t.config.Store(config)
+	t := &terminator{host: h, config: config}
 	var err error
 	t.backend, err = relay.NewBackend(relay.Options{
 		Service:        config.ServiceName,
@@ -49,6 +49,7 @@ func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminato
 		return err
 	}
 	t.listener.SetRouters(now, []ids.Router{ids.Router(h.options.Credentials().ID)})
+	t.adoptRanges(config)
 	t.enableListener()
 	h.terminators = append(h.terminators, t)
 	var ctx context.Context
@@ -71,13 +72,20 @@ func adaptNetwork(network transport.Network) func(context.Context, string, strin
 }
 
 func (t *terminator) getRanges() (addresses, ports []string) {
-	config := t.config.Load()
-	return config.Addresses, config.Ports
+	t.host.driver.Lock()
+	defer t.host.driver.Unlock()
+	return t.listener.Ranges()
+}
+
+// adoptRanges takes the addresses and ports of a configuration. They need no expiry: the router
+// admits an open only with an unexpired ticket's pass, and that ticket's statement precedes it.
+func (t *terminator) adoptRanges(config *wirev1.HostedTerminator) {
+	t.listener.AdoptRanges(&wirev1.ServiceStatement{Index: t.host.configuredIndex, ExpiryMs: math.MaxInt64 / 2, Addresses: config.Addresses, Ports: config.Ports})
 }
 
 // hasSameTarget reports whether other differs at most in its service's addresses and ports.
 func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
-	config := t.config.Load()
+	config := t.config
 	if config.Id != other.Id {
 		return false
 	}
@@ -90,12 +98,12 @@ func (t *terminator) hasSameTarget(other *wirev1.HostedTerminator) bool {
 // enableListener lets the listener answer opens, once it can verify callers.
 func (t *terminator) enableListener() {
 	if t.host.endpoint.Trust().IsValid() {
-		t.listener.SetServiceID(ids.Service(t.config.Load().ServiceId))
+		t.listener.SetServiceID(ids.Service(t.config.ServiceId))
 	}
 }
 
 func (t *terminator) announceHealth(err error) {
-	config := t.config.Load()
+	config := t.config
 	if err != nil {
 		t.host.options.Logger.Warn("target is unreachable, so its terminator is offline", "terminator", config.Name, "error", err)
 	}
@@ -111,6 +119,7 @@ func (t *terminator) announceHealth(err error) {
 		Online:       err == nil,
 		HandshakeKey: t.listener.HandshakeKey(),
 		TerminatorId: config.Id,
+		HostKey:      token.HashTarget(config.Target),
 	})
 }
 
@@ -119,7 +128,7 @@ func (t *terminator) serveStream(_ clock.Instant, incoming *endpoint.Stream) {
 	go func() {
 		defer conn.Close()
 		if err := t.backend.Serve(t.host.ctx, conn); err != nil {
-			t.host.options.Logger.Debug("connection ended", "terminator", t.config.Load().Name, "identity", conn.PeerName(), "error", err)
+			t.host.options.Logger.Debug("connection ended", "terminator", t.config.Name, "identity", conn.PeerName(), "error", err)
 		}
 	}()
 }

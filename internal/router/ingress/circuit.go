@@ -155,6 +155,9 @@ func (t *Ingress) sendOnRoute(now clock.Instant, source *circuit, kind protocol.
 		KeyPrefix: source.client.keyPrefix, Index: source.index, Pass: source.listener.findPass(selected.path.Destination()),
 		Alternate: other.path, RoundTrip: selected.roundTrip, AlternateRoundTrip: other.roundTrip,
 	}
+	if kind == protocol.KindOpen {
+		t.sendStatements(now, flags, t.header, source.listener, source.client.shared)
+	}
 	if t.links.Send(now, flags, &t.header, segment) {
 		return true
 	}

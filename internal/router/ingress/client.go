@@ -23,6 +23,10 @@ type identityState struct {
 	// channelCounts holds the circuits and waiting opens of each key. A key that the
 	// identity no longer has must not use up the budget of its successor.
 	channelCounts map[uint64]int
+	// attributeStatement is from a confirmation at attributeIndex. It precedes each open until attributeExpiresAt.
+	attributeStatement []byte
+	attributeIndex     uint64
+	attributeExpiresAt clock.Instant
 }
 
 // Client is the dialing side of one device's connection.

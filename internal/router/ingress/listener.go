@@ -37,6 +37,8 @@ type listener struct {
 	routes       *routeEntry
 	// passes are in the order of routes.key.
 	passes [2][]byte
+	// acknowledgedStatement is the requestID of the last serviceStatement that the listener has got.
+	acknowledgedStatement uint64
 	// isListed says that the service's current ticket lists the listener.
 	isListed bool
 	// isRetained says that the ticket knows no live egress, and that no frame has arrived since.

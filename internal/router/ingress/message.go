@@ -173,6 +173,7 @@ func (t *Ingress) answerAudit(now clock.Instant, source *listener, path protocol
 		return reply
 	}
 	t.recordArrival(now, source, path)
+	t.announceStatements(now, source, nil)
 	reply.Routes = source.routes.encodeRoutes()
 	return reply
 }
@@ -200,6 +201,9 @@ func (t *Ingress) handleClosed(now clock.Instant, source *listener, closed *wire
 }
 
 func (t *Ingress) handleAcknowledgment(now clock.Instant, source *listener, requestID uint64) {
+	if requestID == source.service.statement.requestID {
+		source.acknowledgedStatement = requestID
+	}
 	pending := source.inquiry
 	if pending == nil {
 		return

@@ -111,6 +111,7 @@ func (t *Ingress) storeConfirmation(now clock.Instant, client *Client, index uin
 	if client.isDetached || confirmation == nil {
 		return
 	}
+	t.storeAttributeStatement(now, client, index, confirmation.AttributeStatement)
 	session := &client.session
 	if confirmation.SessionExpiryMs > session.expiryMs {
 		session.expiryMs = confirmation.SessionExpiryMs

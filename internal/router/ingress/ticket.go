@@ -34,6 +34,7 @@ type service struct {
 	refreshMs, minNextExpiryMs int64
 	presenceDigest             uint64
 	closesOnSessionExpiry      bool
+	statement                  serviceStatement
 	// announcedDigest is the last presence digest that a controller announced, at announcedAt.
 	announcedDigest uint64
 	announcedAt     clock.Instant
@@ -135,6 +136,7 @@ func (t *Ingress) storeTicket(now clock.Instant, index uint64, ticket *wirev1.Ti
 		}
 	}
 	t.storeRoutes(now, routes, false)
+	t.storeServiceStatement(now, cached, index, ticket.ServiceStatement)
 	if t.pool.IsOutdatedAnswer(index) {
 		t.ticketRefreshes.Defer(cached)
 	}

@@ -1,0 +1,126 @@
+package endpoint
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// attributeSweepDelay lets one pass over the streams serve all identities of a bulk write.
+const attributeSweepDelay = 100 * time.Millisecond
+
+var errAttributeRemoved = apierror.New(apierror.PermissionDenied, "the identity has lost an attribute that this stream presented")
+
+// Ranges returns the newest addresses and ports that the listener knows of its service.
+func (l *Listener) Ranges() (addresses, ports []string) {
+	return l.ranges.GetAddresses(), l.ranges.GetPorts()
+}
+
+// AdoptRanges takes a verified statement. The later expiry holds for the newer content, which is at least as current.
+func (l *Listener) AdoptRanges(statement *wirev1.ServiceStatement) {
+	expiryMs := max(statement.ExpiryMs, l.ranges.GetExpiryMs())
+	if statement.Index >= l.ranges.GetIndex() {
+		l.ranges = statement
+	}
+	l.ranges.ExpiryMs = expiryMs
+}
+
+// MeasureRangesLifetime returns the time until the addresses and ports expire. hasRanges is false if there are none.
+func (l *Listener) MeasureRangesLifetime() (lifetime time.Duration, hasRanges bool) {
+	if addresses, ports := l.Ranges(); len(addresses)+len(ports) == 0 {
+		return 0, false
+	}
+	return time.UnixMilli(l.ranges.ExpiryMs).Sub(l.endpoint.trust.ClusterTime()), true
+}
+
+// checkRanges fails if the listener's addresses and ports may have been withdrawn 20 minutes ago.
+func (l *Listener) checkRanges() error {
+	if lifetime, hasRanges := l.MeasureRangesLifetime(); hasRanges && lifetime <= 0 {
+		return apierror.New(apierror.Rejected, "no current controller has confirmed the addresses and ports of service=%q since index=%d", l.config.Service, l.ranges.Index)
+	}
+	return nil
+}
+
+// applyStatements takes the statements of message, and reports false if one must be sent again.
+func (l *Listener) applyStatements(now clock.Instant, message *wirev1.CircuitMessage) bool {
+	err := errors.Join(l.applyServiceStatement(message.ServiceStatement), l.endpoint.applyAttributeStatement(now, message.AttributeStatement))
+	if errors.Is(err, apierror.UnknownKey) {
+		l.endpoint.requestKeyRefresh(now)
+		return false
+	}
+	return len(message.ServiceStatement) == 0 || l.service != 0
+}
+
+func (l *Listener) applyServiceStatement(encoded []byte) error {
+	statement, err := l.endpoint.trust.VerifyService(encoded, func(claimed *wirev1.ServiceStatement) bool {
+		return ids.Service(claimed.ServiceId) == l.service && (claimed.Index > l.ranges.GetIndex() || claimed.ExpiryMs > l.ranges.GetExpiryMs())
+	})
+	if statement != nil {
+		l.AdoptRanges(statement)
+	}
+	return err
+}
+
+// attributeLoss is the newest AttributeStatement of an identity.
+type attributeLoss struct {
+	statement  *wirev1.AttributeStatement
+	receivedAt clock.Instant
+}
+
+func (e *Endpoint) applyAttributeStatement(now clock.Instant, encoded []byte) error {
+	statement, err := e.trust.VerifyAttributes(encoded, func(claimed *wirev1.AttributeStatement) bool {
+		return claimed.Index > e.attributeLosses[ids.Identity(claimed.IdentityId)].statement.GetIndex()
+	})
+	if statement == nil {
+		return err
+	}
+	if e.attributeLosses == nil {
+		e.attributeLosses = map[ids.Identity]attributeLoss{}
+		e.attributeTimer.Fire = e.sweepAttributes
+	}
+	e.attributeLosses[ids.Identity(statement.IdentityId)] = attributeLoss{statement, now}
+	e.config.Timers.ScheduleBy(&e.attributeTimer, now.Add(attributeSweepDelay))
+	return nil
+}
+
+// splitAttributes returns the attributes that caller still has, and masks of those and of the lost ones.
+// Bit n of a mask stands for each attribute of the token whose index is n modulo 32.
+func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMask, lostMask uint32) {
+	statement := e.attributeLosses[caller.Identity].statement
+	for index, attribute := range caller.Attributes() {
+		if statement.GetIndex() > caller.Index() && !slices.Contains(statement.Attributes, attribute) {
+			lostMask |= 1 << (index % 32)
+		} else {
+			kept = append(kept, attribute)
+			keptMask |= 1 << (index % 32)
+		}
+	}
+	return kept, keptMask, lostMask
+}
+
+// sweepAttributes resets the streams that have presented a lost attribute, and forgets the losses that no valid token predates.
+func (e *Endpoint) sweepAttributes(now clock.Instant) {
+	for _, listener := range slices.SortedFunc(maps.Values(e.listeners), func(a, b *Listener) int { return cmp.Compare(a.serial, b.serial) }) {
+		for _, host := range listener.streams.listValues() {
+			conn, isConn := host.observer.(*Conn)
+			if !isConn || conn.presentedMask == 0 || e.attributeLosses[host.caller.Identity].statement == nil {
+				continue
+			}
+			if _, _, lostMask := e.splitAttributes(host.caller); conn.presentedMask&lostMask != 0 {
+				host.Fail(now, errAttributeRemoved)
+			}
+		}
+	}
+	maps.DeleteFunc(e.attributeLosses, func(_ ids.Identity, loss attributeLoss) bool {
+		return now.Sub(loss.receivedAt) > protocol.KeySetLifetime
+	})
+}
