@@ -30,6 +30,16 @@ func (m *CircuitMessage) CloneVT() *CircuitMessage {
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCircuitMessage_Body }).CloneVT()
 	}
+	if rhs := m.ServiceStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServiceStatement = tmpBytes
+	}
+	if rhs := m.AttributeStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AttributeStatement = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -101,6 +111,15 @@ func (m *CircuitMessage_NoListener) CloneVT() isCircuitMessage_Body {
 	}
 	r := new(CircuitMessage_NoListener)
 	r.NoListener = m.NoListener.CloneVT()
+	return r
+}
+
+func (m *CircuitMessage_Load) CloneVT() isCircuitMessage_Body {
+	if m == nil {
+		return (*CircuitMessage_Load)(nil)
+	}
+	r := new(CircuitMessage_Load)
+	r.Load = m.Load.CloneVT()
 	return r
 }
 
@@ -298,6 +317,12 @@ func (this *CircuitMessage) EqualVT(that *CircuitMessage) bool {
 	if this.RequestId != that.RequestId {
 		return false
 	}
+	if string(this.ServiceStatement) != string(that.ServiceStatement) {
+		return false
+	}
+	if string(this.AttributeStatement) != string(that.AttributeStatement) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -475,6 +500,31 @@ func (this *CircuitMessage_NoListener) EqualVT(thatIface isCircuitMessage_Body) 
 		}
 		if q == nil {
 			q = &NoListener{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *CircuitMessage_Load) EqualVT(thatIface isCircuitMessage_Body) bool {
+	that, ok := thatIface.(*CircuitMessage_Load)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Load, that.Load; p != q {
+		if p == nil {
+			p = &Load{}
+		}
+		if q == nil {
+			q = &Load{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -737,6 +787,24 @@ func (m *CircuitMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.AttributeStatement) > 0 {
+		i -= len(m.AttributeStatement)
+		copy(dAtA[i:], m.AttributeStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributeStatement)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.ServiceStatement) > 0 {
+		i -= len(m.ServiceStatement)
+		copy(dAtA[i:], m.ServiceStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServiceStatement)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
 		i--
@@ -903,6 +971,33 @@ func (m *CircuitMessage_NoListener) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x42
+	}
+	return len(dAtA) - i, nil
+}
+func (m *CircuitMessage_Load) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CircuitMessage_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Load != nil {
+		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	return len(dAtA) - i, nil
 }
@@ -1327,6 +1422,14 @@ func (m *CircuitMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	l = len(m.ServiceStatement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AttributeStatement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1426,6 +1529,20 @@ func (m *CircuitMessage_NoListener) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
+	}
+	return n
+}
+func (m *CircuitMessage_Load) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Load != nil {
+		l = m.Load.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
 	}
 	return n
 }
@@ -1917,6 +2034,115 @@ func (m *CircuitMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					return err
 				}
 				m.Body = &CircuitMessage_NoListener{NoListener: v}
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServiceStatement = append(m.ServiceStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServiceStatement == nil {
+				m.ServiceStatement = []byte{}
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeStatement = append(m.AttributeStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttributeStatement == nil {
+				m.AttributeStatement = []byte{}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*CircuitMessage_Load); ok {
+				if err := oneof.Load.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Load{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &CircuitMessage_Load{Load: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -828,6 +828,10 @@ type Heartbeat struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CircuitCount uint32                 `protobuf:"varint,1,opt,name=circuit_count,json=circuitCount,proto3" json:"circuit_count,omitempty"`
 	DeviceCount  uint32                 `protobuf:"varint,2,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
+	// The process's recent CPU time, as a share of the processors that it can use: 0 to 100.
+	CpuPercent uint32 `protobuf:"varint,3,opt,name=cpu_percent,json=cpuPercent,proto3" json:"cpu_percent,omitempty"`
+	// How long input has recently waited before it was handled.
+	QueueDelayMs uint32 `protobuf:"varint,4,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	// The ingress's ownership epoch. A controller deletes its records of a lesser one.
 	Epoch         uint64 `protobuf:"varint,30,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -878,6 +882,20 @@ func (x *Heartbeat) GetDeviceCount() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetCpuPercent() uint32 {
+	if x != nil {
+		return x.CpuPercent
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetQueueDelayMs() uint32 {
+	if x != nil {
+		return x.QueueDelayMs
+	}
+	return 0
+}
+
 func (x *Heartbeat) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -914,7 +932,9 @@ type Status struct {
 	// When a ticket that is issued now expires, in cluster time.
 	TicketExpiryMs int64 `protobuf:"varint,34,opt,name=ticket_expiry_ms,json=ticketExpiryMs,proto3" json:"ticket_expiry_ms,omitempty"`
 	// Whether routers are still connecting after the controller's start, so that its tickets and routes may be incomplete.
-	IsWarmingUp   bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
+	// Present while the controller is overloaded. Its level is for each router.
+	Load          *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1086,13 @@ func (x *Status) GetIsWarmingUp() bool {
 		return x.IsWarmingUp
 	}
 	return false
+}
+
+func (x *Status) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 // Changes tells a router which of its cached answers to ask for again. It is a
@@ -2062,7 +2089,8 @@ type Presence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// 0 for a HostedTerminator, whose name is then the instance.
-	HostId  uint32 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	HostId uint32 `protobuf:"varint,2,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// For a HostedTerminator, token.HashTarget. It reaches Access.host_key_prefix as a host's key does.
 	HostKey []byte `protobuf:"bytes,3,opt,name=host_key,json=hostKey,proto3" json:"host_key,omitempty"`
 	// Stable across restarts of the host. Part of the terminator record's ID.
 	Instance string `protobuf:"bytes,4,opt,name=instance,proto3" json:"instance,omitempty"`
@@ -2246,9 +2274,11 @@ type DeviceState struct {
 	// When the confirmed session ends, in cluster time, or 0.
 	SessionExpiryMs int64 `protobuf:"varint,6,opt,name=session_expiry_ms,json=sessionExpiryMs,proto3" json:"session_expiry_ms,omitempty"`
 	// Cluster time at which the device was last heard.
-	LastSeenMs    int64 `protobuf:"varint,7,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSeenMs int64 `protobuf:"varint,7,opt,name=last_seen_ms,json=lastSeenMs,proto3" json:"last_seen_ms,omitempty"`
+	// The end of the certificate that the device presented, or 0.
+	CertificateExpiryMs int64 `protobuf:"varint,8,opt,name=certificate_expiry_ms,json=certificateExpiryMs,proto3" json:"certificate_expiry_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DeviceState) Reset() {
@@ -2326,6 +2356,13 @@ func (x *DeviceState) GetSessionExpiryMs() int64 {
 func (x *DeviceState) GetLastSeenMs() int64 {
 	if x != nil {
 		return x.LastSeenMs
+	}
+	return 0
+}
+
+func (x *DeviceState) GetCertificateExpiryMs() int64 {
+	if x != nil {
+		return x.CertificateExpiryMs
 	}
 	return 0
 }
@@ -2631,8 +2668,10 @@ type Confirmation struct {
 	ServiceIds []uint32 `protobuf:"varint,3,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
 	// Whether the identity is staff, and so has nothing without a session.
 	RequiresSession bool `protobuf:"varint,4,opt,name=requires_session,json=requiresSession,proto3" json:"requires_session,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An encoded Signed AttributeStatement, while a valid token may hold an attribute that the identity has lost.
+	AttributeStatement []byte `protobuf:"bytes,40,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -2691,6 +2730,13 @@ func (x *Confirmation) GetRequiresSession() bool {
 		return x.RequiresSession
 	}
 	return false
+}
+
+func (x *Confirmation) GetAttributeStatement() []byte {
+	if x != nil {
+		return x.AttributeStatement
+	}
+	return nil
 }
 
 // ConfirmRequest checks that identities may use this router as an ingress.
@@ -4574,8 +4620,10 @@ type RevalidateReply struct {
 	AgeMs int64 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Those of denied that only lost the use of a router.
 	RouterForbidden []uint32 `protobuf:"varint,4,rep,packed,name=router_forbidden,json=routerForbidden,proto3" json:"router_forbidden,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Confirmation, by identity ID.
+	AttributeStatements map[uint32][]byte `protobuf:"bytes,40,rep,name=attribute_statements,json=attributeStatements,proto3" json:"attribute_statements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevalidateReply) Reset() {
@@ -4632,6 +4680,13 @@ func (x *RevalidateReply) GetAgeMs() int64 {
 func (x *RevalidateReply) GetRouterForbidden() []uint32 {
 	if x != nil {
 		return x.RouterForbidden
+	}
+	return nil
+}
+
+func (x *RevalidateReply) GetAttributeStatements() map[uint32][]byte {
+	if x != nil {
+		return x.AttributeStatements
 	}
 	return nil
 }
@@ -4748,7 +4803,7 @@ var File_holdfast_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x8a\t\n" +
+	"\x1eholdfast/wire/v1/control.proto\x12\x10holdfast.wire.v1\x1a\x17holdfast/v1/error.proto\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1bholdfast/wire/v1/load.proto\x1a\x1dholdfast/wire/v1/ticket.proto\"\x8a\t\n" +
 	"\rRouterMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -4805,11 +4860,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x129\n" +
 	"\awitness\x18\x05 \x01(\v2\x1f.holdfast.wire.v1.WitnessReportR\awitness\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12#\n" +
-	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"i\n" +
+	"\rchanges_index\x18\x1f \x01(\x04R\fchangesIndexJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb0\x01\n" +
 	"\tHeartbeat\x12#\n" +
 	"\rcircuit_count\x18\x01 \x01(\rR\fcircuitCount\x12!\n" +
-	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\x8a\x05\n" +
+	"\fdevice_count\x18\x02 \x01(\rR\vdeviceCount\x12\x1f\n" +
+	"\vcpu_percent\x18\x03 \x01(\rR\n" +
+	"cpuPercent\x12$\n" +
+	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xb6\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -4828,7 +4886,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"view_index\x18  \x01(\x04R\tviewIndex\x12)\n" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
-	"\ris_warming_up\x18# \x01(\bR\visWarmingUpJ\x04\b\n" +
+	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12*\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04loadJ\x04\b\n" +
 	"\x10\v\"\xe5\x03\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
@@ -4934,7 +4993,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"isDraining\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
-	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xf4\x01\n" +
+	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xa8\x02\n" +
 	"\vDeviceState\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -4945,7 +5004,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\tR\aversion\x12*\n" +
 	"\x11session_expiry_ms\x18\x06 \x01(\x03R\x0fsessionExpiryMs\x12 \n" +
 	"\flast_seen_ms\x18\a \x01(\x03R\n" +
-	"lastSeenMs\"|\n" +
+	"lastSeenMs\x122\n" +
+	"\x15certificate_expiry_ms\x18\b \x01(\x03R\x13certificateExpiryMs\"|\n" +
 	"\x06Device\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -4976,13 +5036,14 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\x12:\n" +
 	"\akey_set\x18\t \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\x12B\n" +
 	"\fconfirmation\x18\n" +
-	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\"\xa3\x01\n" +
+	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\"\xd4\x01\n" +
 	"\fConfirmation\x12*\n" +
 	"\x11session_expiry_ms\x18\x01 \x01(\x03R\x0fsessionExpiryMs\x12\x1b\n" +
 	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12\x1f\n" +
 	"\vservice_ids\x18\x03 \x03(\rR\n" +
 	"serviceIds\x12)\n" +
-	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\"L\n" +
+	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\x12/\n" +
+	"\x13attribute_statement\x18( \x01(\fR\x12attributeStatement\"L\n" +
 	"\x0eConfirmRequest\x12:\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.SessionCheckR\bsessions\"s\n" +
 	"\fSessionCheck\x120\n" +
@@ -5126,12 +5187,16 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x11RevalidateRequest\x124\n" +
 	"\baccesses\x18\x01 \x03(\v2\x18.holdfast.wire.v1.AccessR\baccesses\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\x81\x01\n" +
+	"is_awaited\x18\x02 \x01(\bR\tisAwaited\"\xb8\x02\n" +
 	"\x0fRevalidateReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06denied\x18\x02 \x03(\rR\x06denied\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12)\n" +
-	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\"V\n" +
+	"\x10router_forbidden\x18\x04 \x03(\rR\x0frouterForbidden\x12m\n" +
+	"\x14attribute_statements\x18( \x03(\v2:.holdfast.wire.v1.RevalidateReply.AttributeStatementsEntryR\x13attributeStatements\x1aF\n" +
+	"\x18AttributeStatementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"V\n" +
 	"\fRenewRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"8\n" +
@@ -5152,7 +5217,7 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_control_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RouterMessage)(nil),     // 0: holdfast.wire.v1.RouterMessage
 	(*ControllerMessage)(nil), // 1: holdfast.wire.v1.ControllerMessage
@@ -5210,19 +5275,21 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RevalidateReply)(nil),   // 53: holdfast.wire.v1.RevalidateReply
 	(*RenewRequest)(nil),      // 54: holdfast.wire.v1.RenewRequest
 	(*RenewReply)(nil),        // 55: holdfast.wire.v1.RenewReply
-	(*WitnessReport)(nil),     // 56: holdfast.wire.v1.WitnessReport
-	(*v1.Error)(nil),          // 57: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 58: holdfast.wire.v1.WitnessRequest
-	(*Beacon)(nil),            // 59: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 60: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 61: holdfast.wire.v1.ClusterEpoch
-	(*CertifiedKeySet)(nil),   // 62: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 63: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 64: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 65: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 66: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 67: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 68: holdfast.v1.ErrorCode
+	nil,                       // 56: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 57: holdfast.wire.v1.WitnessReport
+	(*v1.Error)(nil),          // 58: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 59: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 60: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 61: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 62: holdfast.wire.v1.ClusterEpoch
+	(*Load)(nil),              // 63: holdfast.wire.v1.Load
+	(*CertifiedKeySet)(nil),   // 64: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 65: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 66: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 67: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 68: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 69: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 70: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
@@ -5235,7 +5302,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	44, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
 	52, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
 	54, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	56, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	57, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
 	37, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
 	39, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
 	49, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
@@ -5244,7 +5311,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	41, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	19, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	9,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	57, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	58, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
 	4,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
 	11, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
 	51, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
@@ -5254,7 +5321,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	45, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
 	53, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
 	55, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	58, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	59, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
 	38, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
 	40, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
 	50, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
@@ -5262,61 +5329,63 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	30, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
 	42, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
 	9,  // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	56, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	59, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	60, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	61, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	57, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	60, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	61, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	62, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	5,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	7,  // 42: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	8,  // 43: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	43, // 44: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	6,  // 45: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	10, // 46: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	12, // 47: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	13, // 48: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	14, // 49: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	16, // 50: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	18, // 51: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	20, // 52: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	21, // 53: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	59, // 54: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	32, // 55: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	62, // 56: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	24, // 57: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	26, // 58: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	21, // 59: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	28, // 60: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	24, // 61: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	57, // 62: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	63, // 63: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	62, // 64: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	21, // 65: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	34, // 66: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	21, // 67: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	24, // 68: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	64, // 69: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	65, // 70: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	64, // 71: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	65, // 72: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	66, // 73: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	43, // 74: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	65, // 75: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	21, // 76: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	67, // 77: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	21, // 78: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	46, // 79: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	47, // 80: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	68, // 81: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	47, // 82: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	48, // 83: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	51, // 84: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	46, // 85: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	21, // 86: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	63, // 42: holdfast.wire.v1.Status.load:type_name -> holdfast.wire.v1.Load
+	7,  // 43: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	8,  // 44: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	43, // 45: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	6,  // 46: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	10, // 47: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	12, // 48: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	13, // 49: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	14, // 50: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	16, // 51: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	18, // 52: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	20, // 53: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	21, // 54: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	60, // 55: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	32, // 56: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	64, // 57: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	24, // 58: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	26, // 59: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	21, // 60: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	28, // 61: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	24, // 62: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	58, // 63: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	65, // 64: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	64, // 65: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	21, // 66: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	34, // 67: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	21, // 68: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	24, // 69: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	66, // 70: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	67, // 71: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	66, // 72: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	67, // 73: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	68, // 74: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	43, // 75: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	67, // 76: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	21, // 77: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	69, // 78: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	21, // 79: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	46, // 80: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	47, // 81: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	70, // 82: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	47, // 83: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	48, // 84: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	51, // 85: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	46, // 86: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	56, // 87: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	21, // 88: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5325,6 +5394,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 		return
 	}
 	file_holdfast_wire_v1_cluster_proto_init()
+	file_holdfast_wire_v1_load_proto_init()
 	file_holdfast_wire_v1_ticket_proto_init()
 	file_holdfast_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*RouterMessage_Hello)(nil),
@@ -5373,7 +5443,7 @@ func file_holdfast_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

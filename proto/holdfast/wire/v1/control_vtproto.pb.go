@@ -430,6 +430,8 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.CircuitCount = m.CircuitCount
 	r.DeviceCount = m.DeviceCount
+	r.CpuPercent = m.CpuPercent
+	r.QueueDelayMs = m.QueueDelayMs
 	r.Epoch = m.Epoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -464,6 +466,7 @@ func (m *Status) CloneVT() *Status {
 	r.DirectoryDigest = m.DirectoryDigest
 	r.TicketExpiryMs = m.TicketExpiryMs
 	r.IsWarmingUp = m.IsWarmingUp
+	r.Load = m.Load.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -924,6 +927,7 @@ func (m *DeviceState) CloneVT() *DeviceState {
 	r.Version = m.Version
 	r.SessionExpiryMs = m.SessionExpiryMs
 	r.LastSeenMs = m.LastSeenMs
+	r.CertificateExpiryMs = m.CertificateExpiryMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1032,6 +1036,11 @@ func (m *Confirmation) CloneVT() *Confirmation {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ServiceIds = tmpContainer
+	}
+	if rhs := m.AttributeStatement; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AttributeStatement = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1770,6 +1779,15 @@ func (m *RevalidateReply) CloneVT() *RevalidateReply {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RouterForbidden = tmpContainer
+	}
+	if rhs := m.AttributeStatements; rhs != nil {
+		tmpContainer := make(map[uint32][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.AttributeStatements = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2868,6 +2886,12 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.DeviceCount != that.DeviceCount {
 		return false
 	}
+	if this.CpuPercent != that.CpuPercent {
+		return false
+	}
+	if this.QueueDelayMs != that.QueueDelayMs {
+		return false
+	}
 	if this.Epoch != that.Epoch {
 		return false
 	}
@@ -2936,6 +2960,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsWarmingUp != that.IsWarmingUp {
+		return false
+	}
+	if !this.Load.EqualVT(that.Load) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3616,6 +3643,9 @@ func (this *DeviceState) EqualVT(that *DeviceState) bool {
 	if this.LastSeenMs != that.LastSeenMs {
 		return false
 	}
+	if this.CertificateExpiryMs != that.CertificateExpiryMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3759,6 +3789,9 @@ func (this *Confirmation) EqualVT(that *Confirmation) bool {
 		}
 	}
 	if this.RequiresSession != that.RequiresSession {
+		return false
+	}
+	if string(this.AttributeStatement) != string(that.AttributeStatement) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4790,6 +4823,18 @@ func (this *RevalidateReply) EqualVT(that *RevalidateReply) bool {
 	for i, vx := range this.RouterForbidden {
 		vy := that.RouterForbidden[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.AttributeStatements) != len(that.AttributeStatements) {
+		return false
+	}
+	for i, vx := range this.AttributeStatements {
+		vy, ok := that.AttributeStatements[i]
+		if !ok {
+			return false
+		}
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -5993,6 +6038,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.QueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.CpuPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuPercent))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.DeviceCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceCount))
 		i--
@@ -6035,6 +6090,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Load != nil {
+		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.IsWarmingUp {
 		i--
@@ -7334,6 +7401,11 @@ func (m *DeviceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CertificateExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertificateExpiryMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LastSeenMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSeenMs))
 		i--
@@ -7662,6 +7734,15 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AttributeStatement) > 0 {
+		i -= len(m.AttributeStatement)
+		copy(dAtA[i:], m.AttributeStatement)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AttributeStatement)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.RequiresSession {
 		i--
@@ -9517,6 +9598,25 @@ func (m *RevalidateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AttributeStatements) > 0 {
+		for k := range m.AttributeStatements {
+			v := m.AttributeStatements[k]
+			baseI := i
+			i -= len(v)
+			copy(dAtA[i:], v)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(v)))
+			i--
+			dAtA[i] = 0x12
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
+			i--
+			dAtA[i] = 0x8
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.RouterForbidden) > 0 {
 		var pksize2 int
 		for _, num := range m.RouterForbidden {
@@ -10267,6 +10367,12 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.DeviceCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceCount))
 	}
+	if m.CpuPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CpuPercent))
+	}
+	if m.QueueDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
+	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
@@ -10335,6 +10441,10 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsWarmingUp {
 		n += 3
+	}
+	if m.Load != nil {
+		l = m.Load.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10813,6 +10923,9 @@ func (m *DeviceState) SizeVT() (n int) {
 	if m.LastSeenMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSeenMs))
 	}
+	if m.CertificateExpiryMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiryMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10942,6 +11055,10 @@ func (m *Confirmation) SizeVT() (n int) {
 	}
 	if m.RequiresSession {
 		n += 2
+	}
+	l = len(m.AttributeStatement)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11669,6 +11786,15 @@ func (m *RevalidateReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.AttributeStatements) > 0 {
+		for k, v := range m.AttributeStatements {
+			_ = k
+			_ = v
+			l = 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
+			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
+			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13666,6 +13792,44 @@ func (m *Heartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuPercent", wireType)
+			}
+			m.CpuPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+			}
+			m.QueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -14135,6 +14299,42 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWarmingUp = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Load == nil {
+				m.Load = &Load{}
+			}
+			if err := m.Load.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17292,6 +17492,25 @@ func (m *DeviceState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiryMs", wireType)
+			}
+			m.CertificateExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CertificateExpiryMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18234,6 +18453,40 @@ func (m *Confirmation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RequiresSession = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeStatement", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributeStatement = append(m.AttributeStatement[:0], dAtA[iNdEx:postIndex]...)
+			if m.AttributeStatement == nil {
+				m.AttributeStatement = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23102,6 +23355,120 @@ func (m *RevalidateReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RouterForbidden", wireType)
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributeStatements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AttributeStatements == nil {
+				m.AttributeStatements = make(map[uint32][]byte)
+			}
+			var mapkey uint32
+			var mapvalue []byte
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					wire |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapkey |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+				} else if fieldNum == 2 {
+					var mapbyteLen uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						mapbyteLen |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					intMapbyteLen := int(mapbyteLen)
+					if intMapbyteLen < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					postbytesIndex := iNdEx + intMapbyteLen
+					if postbytesIndex < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if postbytesIndex > l {
+						return io.ErrUnexpectedEOF
+					}
+					mapvalue = make([]byte, mapbyteLen)
+					copy(mapvalue, dAtA[iNdEx:postbytesIndex])
+					iNdEx = postbytesIndex
+				} else {
+					iNdEx = entryPreIndex
+					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+					if err != nil {
+						return err
+					}
+					if (skippy < 0) || (iNdEx+skippy) < 0 {
+						return protohelpers.ErrInvalidLength
+					}
+					if (iNdEx + skippy) > postIndex {
+						return io.ErrUnexpectedEOF
+					}
+					iNdEx += skippy
+				}
+			}
+			m.AttributeStatements[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
