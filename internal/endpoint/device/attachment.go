@@ -34,11 +34,14 @@ const (
 	maxRequestCount = 32
 )
 
+// attachmentState is the stage of a connection. A ready one has its roles from routerSelector, and its health from isHealthy.
+//
+//	stateConnecting --TCP--> stateHandshaking --TLS, Welcome--> stateReady
+//	any --disconnect--> stateClosed
 type attachmentState uint8
 
 const (
 	stateConnecting attachmentState = iota
-	// stateHandshaking lasts from the TCP connection to the first Welcome.
 	stateHandshaking
 	stateReady
 	stateClosed
@@ -58,7 +61,7 @@ type Attachment struct {
 	certificateExpiry time.Time
 	// expectedBy is when an unfinished attempt stops delaying attempts at other routers.
 	expectedBy clock.Instant
-	// healthyAt is when the attachment last became ready or recovered, and usedAt when it was last needed.
+	// healthyAt is when the attachment last became ready or recovered, and usedAt when it was last needed, or 0.
 	healthyAt, usedAt clock.Instant
 
 	timer          clock.Timer
@@ -74,20 +77,19 @@ type Attachment struct {
 	// announced holds the settings of the last ping.
 	announced pingSettings
 
-	// beacon is from the last Welcome, which arrived at beaconAt on Config.Clock.
+	// welcome is the last one, or nil. beacon is the last that any had, and arrived at beaconAt on Config.Clock.
+	welcome  *wirev1.Welcome
 	beacon   *wirev1.Beacon
 	beaconAt clock.Instant
-	// isDraining, isIsolated and hasController are from the last Welcome. needsController
-	// says that a request that cannot wait has failed for want of one.
-	isDraining, isIsolated, hasController, needsController bool
-	forwarding                                             forwardingCheck
-	// trial spaces the resolves that test a better router before it becomes the ingress.
-	trial          retry
-	hasPassedTrial bool
-	// tokenSerial is the session.serial of the token that the router holds.
+	// needsController says that a request that cannot wait has failed for want of one.
+	needsController bool
+	// forwardedAt is when the router last passed on a segment, or another router's notice. Until avoidedUntil the device prefers any other.
+	forwardedAt, avoidedUntil clock.Instant
+	// trial spaces the resolves that test a router before it becomes the ingress, and hasOffered is their outcome.
+	trial      retry
+	hasOffered bool
+	// tokenSerial is the session.serial of the token that the router holds, or 0.
 	tokenSerial uint32
-	// confirmedBy is when a controller must have confirmed that token, if the router still has one then. It is 0 until a move needs it.
-	confirmedBy clock.Instant
 
 	lastRequestID, lastChannel uint64
 	requests                   ordered.Map[uint64, *request]
@@ -223,15 +225,12 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 
 func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome *wirev1.Welcome) {
 	m := a.machine
-	if requestID != 0 {
-		a.forwarding.pingedAt = 0
-	}
 	if requestID != 0 && requestID == a.pingID {
 		a.pingID = 0
 		// The bound keeps one pause of the router from slowing detection for minutes.
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
 		a.detector.Latency.Observe(sample)
-		m.recordRoundTrip(a.router, min(sample, a.router.roundTrip))
+		m.selection.recordRoundTrip(now, a.router, min(sample, a.router.roundTrip))
 		if a.requests.Len() == 0 {
 			m.config.Timers.Cancel(&a.timer)
 			a.scheduleTimer()
@@ -240,17 +239,14 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 	if a.state == stateHandshaking {
 		a.state = stateReady
 		a.healthyAt = now
-		a.usedAt = now
+		if !welcome.GetDraining() {
+			a.usedAt = now
+		}
 		a.router.retry.err = nil
 		a.router.handshakeCount = 0
 	}
-	a.isDraining = welcome.GetDraining()
-	a.isIsolated = welcome.GetIsIsolated()
-	a.hasController = welcome.GetHasController()
-	a.needsController = a.needsController && !a.hasController
-	if !a.hasController {
-		a.confirmedBy = 0
-	}
+	a.welcome = welcome
+	a.needsController = a.needsController && !a.hasController()
 	if welcome.GetBeacon() != nil {
 		a.beacon = welcome.Beacon
 		a.beaconAt = m.config.Clock.Now()
@@ -312,7 +308,7 @@ func (m *Machine) disconnect(now clock.Instant, a *Attachment, cause error) {
 	if a.state == stateClosed {
 		return
 	}
-	m.removeAttachment(now, a, cause)
+	m.selection.removeAttachment(now, a, cause)
 	a.state = stateClosed
 	m.config.Timers.Cancel(&a.timer)
 	if a.conn != nil {

@@ -65,7 +65,7 @@ func (m *Machine) reconcileDirectory(now clock.Instant) {
 	if d.fetchAt == 0 {
 		m.schedulePeriodicFetch()
 	}
-	names := m.listRouterNames()
+	names := m.selection.listNames()
 	isDue := m.config.Clock.Now() >= d.fetchAt || m.lacksRouters(now, names)
 	isNewRequest := !slices.Equal(names, d.fetchedNames)
 	if isDue && d.fetch.isDue(m, now, isNewRequest) {
@@ -99,7 +99,7 @@ func (m *Machine) lookUpDirectory(now clock.Instant, ingress *Attachment) {
 	d := &m.directory
 	digest := d.digest
 	d.lookup.isPending = true
-	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: m.listRouterNames()}}}
+	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Lookup{Lookup: &wirev1.LookupRequest{Directory: true, Routers: m.selection.listNames()}}}
 	ingress.sendRequest(now, message, true, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
 		relayed := new(apiv1.Directory)
 		if err == nil {
@@ -168,7 +168,7 @@ func (m *Machine) HandleDirectory(now clock.Instant, fetched *pki.Credentials, e
 func (m *Machine) applyRouters(updated *pki.Credentials, listed []pki.RouterAddress) (isChanged bool) {
 	held := m.Credentials()
 	if len(listed) > 0 {
-		names := m.listRouterNames()
+		names := m.selection.listNames()
 		updated.Routers = nil
 		for _, known := range held.Routers {
 			isAttached := slices.ContainsFunc(m.selection.attachments, func(a *Attachment) bool {
@@ -190,7 +190,7 @@ func (m *Machine) applyRouters(updated *pki.Credentials, listed []pki.RouterAddr
 		return false
 	}
 	m.replaceCredentials(updated)
-	m.listRouters()
+	m.selection.listRouters()
 	return true
 }
 

@@ -9,6 +9,16 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+// reconcile brings a ready attachment's health and ping settings up to date.
+func (a *Attachment) reconcile(now clock.Instant) {
+	a.recordReceipt(now, a.conn.LastReceived())
+	if a.announced != a.selectPingSettings() {
+		a.sendPing(now)
+		a.scheduleTimer()
+	}
+	a.machine.wakeBy(a.computeHealthDeadline(now))
+}
+
 func (a *Attachment) requestWelcome(now clock.Instant) {
 	if a.pingID == 0 {
 		a.sendPing(now)

@@ -71,7 +71,7 @@ func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Li
 		return func(clock.Instant, error) {}
 	}
 	if m.listeners.Len() == 0 && m.session.serial == 0 {
-		m.session.refreshAt = m.config.Clock.Now().Add(m.drawDuration(reconnectJitter, 0.1, 1))
+		m.session.refreshAt = m.config.Clock.Now().Add(m.drawDuration(attemptJitter, 0.1, 1))
 	}
 	for _, r := range m.selection.routers {
 		// A host needs several routers, so it tries a forbidden one again sooner than a client does.
@@ -80,6 +80,7 @@ func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Li
 	l.timer.Fire = l.invalidate
 	m.listeners.add(l)
 	m.start(now)
+	m.selection.sortRouters()
 	l.invalidate(now)
 	m.finishInput(now)
 	return func(now clock.Instant, cause error) {
@@ -173,7 +174,7 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 			continue
 		}
 		b := l.findBinding(a)
-		isUnsuitable := a.isDraining || r.isForbidden(now)
+		isUnsuitable := a.isDismissed(now)
 		isSurplus := healthyCount+expectedCount >= l.options.RouterCount && (b == nil || !b.isOffered())
 		if isSurplus || (isUnsuitable && m.selection.findHealthy(now) != nil) {
 			continue

@@ -33,8 +33,8 @@ type listenerInputs struct {
 type attachmentInputs struct {
 	attachment *Attachment
 	// rank is the index in selection.routers, or -1.
-	rank                                          int
-	isDraining, isForbidden, isHealthy, isSuspect bool
+	rank                              int
+	isDismissed, isHealthy, isSuspect bool
 }
 
 func (s *listenerSet) add(l *Listener) {
@@ -85,7 +85,7 @@ func (m *Machine) readListenerInputs(now clock.Instant) (hasChanged bool) {
 		if a.state == stateReady {
 			attachments = append(attachments, attachmentInputs{
 				attachment: a, rank: slices.Index(m.selection.routers, a.router),
-				isDraining: a.isDraining, isForbidden: a.router.isForbidden(now), isHealthy: a.isHealthy(now), isSuspect: a.isSuspect,
+				isDismissed: a.isDismissed(now), isHealthy: a.isHealthy(now), isSuspect: a.isSuspect,
 			})
 		}
 	}

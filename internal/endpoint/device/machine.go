@@ -93,7 +93,7 @@ type Machine struct {
 	// isStarted is set by the first operation, and isClosed by Close.
 	isStarted, isClosed bool
 
-	selection selection
+	selection routerSelector
 	session   session
 	keys      keyRefresh
 	view      view
@@ -118,6 +118,7 @@ func NewMachine(config Config, output Output) *Machine {
 	m := &Machine{config: config, output: output, knownIndex: config.KnownIndex}
 	m.credentials.Store(config.Credentials)
 	m.config.Credentials = nil
+	m.selection.machine = m
 	m.timer.Fire = m.reconcile
 	config.Endpoint.Credentials = m.credentials.Load
 	config.Endpoint.Clock = config.Clock
@@ -138,7 +139,7 @@ func (m *Machine) Stats() Stats { return m.stats }
 func (m *Machine) start(now clock.Instant) {
 	if !m.isStarted {
 		m.isStarted = true
-		m.listRouters()
+		m.selection.listRouters()
 		m.invalidate(now)
 	}
 }
@@ -176,7 +177,7 @@ func (m *Machine) reconcile(now clock.Instant) {
 	if m.isClosed {
 		return
 	}
-	m.reconcileRouters(now)
+	m.selection.reconcile(now)
 	m.reconcileSession(now)
 	m.reconcileKeys(now)
 	for _, moving := range m.movingRemotes.CloneValues() {

@@ -122,7 +122,7 @@ func (m *Machine) convertError(now clock.Instant, attachment *Attachment, messag
 	if message.Index != 0 && message.Index < m.knownIndex {
 		return apierror.New(apierror.Unavailable, "a controller at index=%d, behind known_index=%d, answered %v", message.Index, m.knownIndex, err)
 	}
-	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && m.forbidRouter(now, attachment.router) {
+	if message.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN && m.selection.forbidRouter(now, attachment.router) {
 		return apierror.New(apierror.Unavailable, "router %q answered %v", attachment.router.Name, err)
 	}
 	return err

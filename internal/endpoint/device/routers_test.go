@@ -62,16 +62,17 @@ func TestPauseCausesNoReconnectStorm(t *testing.T) {
 			idle.logIn()
 			// The idle device's keepalive falls into the pause.
 			n.runFor(8 * time.Second)
+			busyCount, idleCount := busy.Stats().ConnectionAttempts, idle.Stats().ConnectionAttempts
 			for _, r := range n.routers {
 				n.setState(r, state)
 				n.schedule(4*time.Second, func() { n.setState(r, routerUp) })
 			}
 			n.transfer(stream, host.accepted[0])
 			n.runFor(time.Minute)
-			if stats := busy.Stats(); stats.ConnectionAttempts > 4 || stats.IngressChanges != 0 {
+			if stats := busy.Stats(); stats.ConnectionAttempts > busyCount+3 || stats.IngressChanges != 0 {
 				t.Errorf("the busy device has stats=%+v, expected at most 3 more attempts and its old connection", stats)
 			}
-			if stats := idle.Stats(); stats.ConnectionAttempts != 1 {
+			if stats := idle.Stats(); stats.ConnectionAttempts != idleCount {
 				t.Errorf("the idle device has stats=%+v, expected no attempt", stats)
 			}
 		})
@@ -120,10 +121,11 @@ func TestFindsRouterAmongUnreachableOnes(t *testing.T) {
 	if elapsed := device.logIn(); elapsed > 1500*time.Millisecond || device.handshakeCount != 1 {
 		t.Errorf("the login took %s and handshake_count=%d, expected at most 1.5s and 1", elapsed, device.handshakeCount)
 	}
-	attemptCount := device.Stats().ConnectionAttempts
+	// One more attempt opens the standby.
+	attemptCount := device.Stats().ConnectionAttempts + 1
 	n.runFor(10 * time.Minute)
 	if count := device.Stats().ConnectionAttempts; count != attemptCount {
-		t.Errorf("attempt_count rose from %d to %d while the device was connected", attemptCount, count)
+		t.Errorf("attempt_count=%d while the device was connected, expected %d", count, attemptCount)
 	}
 	restarted := n.newDevice(func(config *Config) { config.Credentials = device.saved })
 	if restarted.logIn(); restarted.Stats().ConnectionAttempts != 1 {
@@ -132,7 +134,7 @@ func TestFindsRouterAmongUnreachableOnes(t *testing.T) {
 }
 
 func TestPrefersNearestRouterAndReturns(t *testing.T) {
-	n := newTestNetwork(t, 80*time.Millisecond, 40*time.Millisecond, lan)
+	n := newTestNetwork(t, 2*maxFallbackDetour, 40*time.Millisecond, lan)
 	host := n.startHost("edge-1")
 	device, named := n.newDevice(nil), n.newDevice(nil, "edge-1", "edge-3")
 	stream := device.dial().Stream()

@@ -121,7 +121,7 @@ func TestRevokedBindResetsStreamsAndReturns(t *testing.T) {
 		t.Fatalf("error=%v terminator_count=%d, expected PERMISSION_DENIED and none", err, len(n.terminators))
 	}
 	n.intercept = nil
-	n.expectWithin(5*time.Second, "the service is bound again", func() bool { return len(n.terminators) == 1 })
+	n.expectWithin(maxRetryDelay+controllerRoundTrip+lan, "the service is bound again", func() bool { return len(n.terminators) == 1 })
 	device.dial()
 }
 

@@ -126,6 +126,7 @@ func TestSplitControlPlaneHidesNoHost(t *testing.T) {
 			s.expectRequest(time.Second)
 			s.runFor(500 * time.Millisecond)
 		}
-		s.expectWork(before, workCounts{circuits: count, deviceRequests: count / 2, controllerRequests: 4 * count, connections: 1})
+		// The client connects once after its restart, and each of its two starts opens a standby.
+		s.expectWork(before, workCounts{circuits: count, deviceRequests: count / 2, controllerRequests: 4 * count, connections: 3})
 	})
 }
