@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -139,7 +140,9 @@ func (c *Controller) startServices() error {
 	routers := gateway.New(gateway.Options{
 		Credentials: c.options.Credentials, Store: c.store, Lease: blocks, Witness: c.node, Blocks: blockRelay{blocks},
 		Observer: c.recorder, Audit: c.recorder.recordEvent, Logger: c.options.Logger,
+		Incarnation: ids.Incarnation(rand.Uint64() | 1), ReadClock: clock.ReadProcessClock,
 	})
+	routers.Start()
 	c.gateway.Store(routers)
 	c.closers = append(c.closers, routers.Close)
 	c.api = &api.Server{

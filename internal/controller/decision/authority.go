@@ -18,8 +18,8 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// indexWaitTimeout bounds the wait of a read whose min_index is ahead.
-const indexWaitTimeout = 200 * time.Millisecond
+// IndexWaitTimeout bounds the wait of a read whose min_index is ahead.
+const IndexWaitTimeout = 200 * time.Millisecond
 
 // Lease reports the controller's condition without blocking.
 type Lease interface {
@@ -87,7 +87,7 @@ func (a *Authority) WaitForIndex(ctx context.Context, minIndex uint64) (*store.S
 	if snapshot := a.store.Current(); snapshot.Index() >= minIndex {
 		return snapshot, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, indexWaitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, IndexWaitTimeout)
 	defer cancel()
 	for {
 		changed := a.store.Changed()

@@ -22,9 +22,7 @@ type BlockRelay interface {
 func (g *Gateway) runBlockLoop() {
 	for {
 		changed := g.blocks.Changed()
-		for _, conn := range g.listConnections() {
-			conn.pushBlocks()
-		}
+		g.PushBlocks()
 		select {
 		case <-changed:
 		case <-g.ctx.Done():
@@ -33,8 +31,15 @@ func (g *Gateway) runBlockLoop() {
 	}
 }
 
+// PushBlocks sends the pending blocks to every router.
+func (g *Gateway) PushBlocks() {
+	for _, conn := range g.listConnections() {
+		conn.pushBlocks()
+	}
+}
+
 // pushBlocks sends nothing to a router that has heard of no block while there is none.
-func (c *connection) pushBlocks() {
+func (c *Connection) pushBlocks() {
 	c.pushMutex.Lock()
 	defer c.pushMutex.Unlock()
 	pending := c.gateway.blocks.ListSigned()

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -41,10 +43,10 @@ type changeLog struct {
 
 type loggedChanges struct {
 	changes *wirev1.Changes
-	addedAt time.Time
+	addedAt clock.Instant
 }
 
-func (l *changeLog) add(changes *wirev1.Changes, now time.Time) {
+func (l *changeLog) add(changes *wirev1.Changes, now clock.Instant) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.entries) > 0 && now.Sub(l.entries[0].addedAt) > changeRetention {
@@ -61,18 +63,24 @@ func (l *changeLog) listSince(sequence uint64) (entries []loggedChanges, isCompl
 	return l.entries[max(sequence, l.droppedCount)-l.droppedCount:], sequence >= l.droppedCount, l.droppedCount + uint64(len(l.entries))
 }
 
+// CollectChanges records the changes of presence for the next statuses. It reports whether those name a router
+// that routes must leave, and whether they may outdate a ticket. Calls must not overlap.
+func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
+	state := g.authority.ReadState()
+	changes := g.network.CollectChanges(&state)
+	if changes != nil {
+		g.changes.add(changes, g.readClock())
+	}
+	outdatesTickets = len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != g.collectedAccessVersion
+	g.collectedAccessVersion = state.Snapshot.AccessVersion()
+	return len(changes.GetAvoidedRouters()) > 0, outdatesTickets
+}
+
 // runChangeLoop collects changes, and starts an early round of the statuses that carry them.
 func (g *Gateway) runChangeLoop() {
-	var accessVersion uint64
 	for g.ctx.Err() == nil {
-		committed, state := g.store.Changed(), g.authority.ReadState()
-		changes := g.network.CollectChanges(&state)
-		if changes != nil {
-			g.changes.add(changes, time.Now())
-		}
-		outdatesTickets := len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != accessVersion
-		accessVersion = state.Snapshot.AccessVersion()
-		if len(changes.GetAvoidedRouters()) > 0 || outdatesTickets && g.plan.Load().RouterCount() <= maxEagerConnections {
+		committed := g.store.Changed()
+		if outdatesRoutes, outdatesTickets := g.CollectChanges(); outdatesRoutes || outdatesTickets && g.plan.Load().RouterCount() <= maxEagerConnections {
 			g.statusTrigger.signal()
 		}
 		time.Sleep(collectInterval)
@@ -127,8 +135,10 @@ func mergeChanges(entries []loggedChanges) *wirev1.Changes {
 	}
 	slices.Sort(merged.AvoidedRouters)
 	merged.AvoidedRouters = slices.Compact(merged.AvoidedRouters)
+	slices.SortFunc(merged.LostRouters, func(a, b *wirev1.RouterIncarnation) int { return cmp.Compare(a.RouterId, b.RouterId) })
+	slices.SortFunc(merged.LostLinks, func(a, b *wirev1.Link) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
 	merged.LostLinks = merged.LostLinks[:min(len(merged.LostLinks), maxLostLinks)]
-	merged.Presence = slices.Collect(maps.Values(presence))
+	merged.Presence = slices.SortedFunc(maps.Values(presence), func(a, b *wirev1.ServiceChange) int { return cmp.Compare(a.ServiceId, b.ServiceId) })
 	return merged
 }
 

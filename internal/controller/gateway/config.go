@@ -33,21 +33,18 @@ func (g *Gateway) readPlan(snapshot *store.Snapshot) *routing.Plan {
 	return g.plan.Load()
 }
 
-// runConfigLoop pushes changed configurations. Only transit routers are
-// dialed, so the connection of an edge router starts no round.
-func (g *Gateway) runConfigLoop() {
-	var pushed *routing.Plan
-	g.runOnChange(g.configTrigger, maxConfigPause, func() {
-		g.network.SetRouters(g.store)
-		plan := g.readPlan(g.store.Current())
-		if !g.configStale.Swap(false) && plan == pushed {
-			return
-		}
-		pushed = plan
-		for _, conn := range g.listConnections() {
-			conn.pushConfig()
-		}
-	})
+// PushConfigs sends the configurations that have changed. Only transit routers are
+// dialed, so the connection of an edge router changes none. Calls must not overlap.
+func (g *Gateway) PushConfigs() {
+	g.network.SetRouters(g.store)
+	plan := g.readPlan(g.store.Current())
+	if !g.configStale.Swap(false) && plan == g.pushedPlan {
+		return
+	}
+	g.pushedPlan = plan
+	for _, conn := range g.listConnections() {
+		conn.pushConfig()
+	}
 }
 
 // invalidateConfigs is for changes that the store does not announce.
@@ -56,7 +53,7 @@ func (g *Gateway) invalidateConfigs() {
 	g.configTrigger.signal()
 }
 
-func (c *connection) pushConfig() {
+func (c *Connection) pushConfig() {
 	c.pushMutex.Lock()
 	defer c.pushMutex.Unlock()
 	g := c.gateway

@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -33,13 +30,24 @@ const (
 	flushTimeout = time.Second
 )
 
-// connection is one router's control connection.
-type connection struct {
-	gateway *Gateway
-	wire    *transport.Conn
-	peer    pki.Peer
-	id      ids.Router
-	metrics *metricsShard
+// Wire is the sending side of a control connection. *transport.Conn is one. No method may block.
+type Wire interface {
+	SendMessage(batch *transport.Batch, flow protocol.Flow, flags protocol.Flags, message transport.Message) error
+	// QueueSize returns the bytes that wait to be sent.
+	QueueSize() int
+	LastReceived() clock.Instant
+	CloseAfterFlush(timeout time.Duration)
+	Close()
+}
+
+// Connection is one router's control connection.
+type Connection struct {
+	gateway  *Gateway
+	wire     Wire
+	executor Executor
+	peer     pki.Peer
+	id       ids.Router
+	metrics  *metricsShard
 
 	// ingress and reporter are nil if the router is only a witness: the
 	// controller was not ready, and lacked the state to check its key.
@@ -49,8 +57,8 @@ type connection struct {
 	// incarnation and address are those of the Hello.
 	incarnation ids.Incarnation
 	address     string
-	// lifetime ends with the connection.
-	lifetime context.Context
+	// released is closed by Release.
+	released chan struct{}
 
 	lanes [schedule.ClassCount]schedule.Lane
 	// reportLane keeps circuit reports in order.
@@ -67,52 +75,18 @@ type connection struct {
 	hasSentBlocks bool
 }
 
-// ServeConn serves a connection that negotiated protocol.Control, until it ends.
-func (g *Gateway) ServeConn(secured *tls.Conn) {
-	lifetime, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	conn := &connection{
-		gateway:    g,
-		wire:       transport.NewConn(secured, transport.Limits{MaxFrameSize: maxFrameSize, MaxQueueSize: maxQueueSize}),
-		lifetime:   lifetime,
-		reportLane: schedule.Lane{Ordered: true},
-	}
-	err := conn.acceptHello(secured)
-	if err == nil {
-		err = conn.readMessages()
-		g.unregister(conn)
-	}
-	g.logger.Debug("control connection ended", "router", conn.peer.Name, "error", err)
-	if errors.Is(err, transport.ErrFrameTooLarge) {
-		err = apierror.New(apierror.InvalidArgument, "%v", err)
-	}
-	if _, coded := errors.AsType[*apierror.Error](err); coded {
-		conn.refuse(err)
-		conn.discardFrames()
-	}
-	conn.wire.Close()
-}
-
-func (c *connection) refuse(reason error) {
+// refuse sends reason to peer, and closes wire.
+func (g *Gateway) refuse(wire Wire, peer pki.Peer, reason error) {
 	// checkDuplicate logs its own refusals, at a bounded rate.
 	if apierror.CodeOf(reason) != apierror.Conflict {
-		c.gateway.logger.Warn("refused a control connection", "router", c.peer.Name, "error", reason)
+		g.logger.Warn("refused a control connection", "router", peer.Name, "error", reason)
 	}
-	c.send(newErrorMessage(0, reason))
-	c.wire.CloseAfterFlush(flushTimeout)
-}
-
-// discardFrames reads until the connection is closed, because the flush needs the peer's acknowledgments.
-func (c *connection) discardFrames() {
-	for {
-		if _, err := c.wire.ReadFrame(); err != nil {
-			return
-		}
-	}
+	_ = wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(0, reason))
+	wire.CloseAfterFlush(flushTimeout)
 }
 
 // send ignores errors: a failed send closes the connection, and the reader sees that.
-func (c *connection) send(message *wirev1.ControllerMessage) {
+func (c *Connection) send(message *wirev1.ControllerMessage) {
 	_ = c.wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, message)
 }
 
@@ -120,62 +94,46 @@ func newErrorMessage(requestID uint64, err error) *wirev1.ControllerMessage {
 	return &wirev1.ControllerMessage{RequestId: requestID, Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(err)}}
 }
 
-func (c *connection) acceptHello(secured *tls.Conn) (err error) {
-	if c.peer, err = pki.ReadPeer(secured.ConnectionState()); err != nil || c.peer.Role != pki.RoleRouter {
-		return apierror.New(apierror.Unauthenticated, "a control connection needs a router certificate")
-	}
-	g := c.gateway
-	c.id, c.metrics = ids.Router(c.peer.ID), g.metrics.selectShard(c.peer.ID)
-	timeout := time.AfterFunc(transport.HandshakeTimeout, c.wire.Close)
-	frame, err := c.wire.ReadFrame()
-	if timeout.Stop(); err != nil {
-		return err
-	}
-	var message wirev1.RouterMessage
-	if len(frame.Payload) > maxUnverifiedSize || message.UnmarshalVT(frame.Payload) != nil || message.GetHello() == nil {
-		return apierror.New(apierror.InvalidArgument, "the first message must be a Hello of at most %d bytes", maxUnverifiedSize)
-	}
-	hello := message.GetHello()
+// Accept serves a router that has proved the key of peer and sent hello. After a nil error the caller
+// passes each further message to Receive, and then calls Release.
+func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor Executor) (*Connection, error) {
 	if len(hello.Address) > maxAddressLength || !utf8.ValidString(hello.Address) {
-		return apierror.New(apierror.InvalidArgument, "the address is too long or not UTF-8: length=%d limit=%d", len(hello.Address), maxAddressLength)
+		return nil, apierror.New(apierror.InvalidArgument, "the address is too long or not UTF-8: length=%d limit=%d", len(hello.Address), maxAddressLength)
 	}
 	if len(hello.Version) > maxVersionLength || !utf8.ValidString(hello.Version) {
-		return apierror.New(apierror.InvalidArgument, "the version is too long or not UTF-8: length=%d limit=%d", len(hello.Version), maxVersionLength)
+		return nil, apierror.New(apierror.InvalidArgument, "the version is too long or not UTF-8: length=%d limit=%d", len(hello.Version), maxVersionLength)
 	}
 	state := g.authority.ReadState()
-	_, err = state.AuthenticateRouter(c.peer)
+	_, err := state.AuthenticateRouter(peer)
 	if err != nil && state.Status.Ready {
-		return err
+		return nil, err
 	}
 	isVerified := err == nil
-	if isVerified {
-		if err := c.checkDuplicate(hello); err != nil {
-			return err
-		}
+	c := &Connection{
+		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID), metrics: g.metrics.selectShard(peer.ID),
+		incarnation: ids.Incarnation(hello.Incarnation), address: hello.Address, released: make(chan struct{}), reportLane: schedule.Lane{Ordered: true},
 	}
-	c.incarnation = ids.Incarnation(hello.Incarnation)
-	c.address = hello.Address
 	c.cursor.index = hello.ChangesIndex
 	_, _, c.cursor.sequence = g.changes.listSince(0)
 	g.witness.ObserveRouter(c.id, hello.Witness)
 	g.network.SetRouters(g.store)
-	g.sendStatus([]*connection{c})
+	g.sendStatus([]*Connection{c})
 	if err := g.register(c, hello, isVerified); err != nil {
-		return err
+		return nil, err
 	}
 	c.pushBlocks()
 	c.pushConfig()
-	return nil
+	return c, nil
 }
 
 // register replaces the router's earlier connection, which may have died silently.
-func (g *Gateway) register(conn *connection, hello *wirev1.Hello, verified bool) error {
+func (g *Gateway) register(conn *Connection, hello *wirev1.Hello, verified bool) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if err := g.ctx.Err(); err != nil {
 		return err
 	}
-	g.connections[conn] = struct{}{}
+	g.connections.Set(conn, conn)
 	g.tasks.Add(1)
 	if !verified {
 		return nil
@@ -187,10 +145,10 @@ func (g *Gateway) register(conn *connection, hello *wirev1.Hello, verified bool)
 	if addressChanged {
 		g.invalidateConfigs()
 	}
-	if g.ingresses[conn.id] == nil {
-		g.ingresses[conn.id] = &ingress{id: conn.id}
+	if !g.ingresses.Has(conn.id) {
+		g.ingresses.Set(conn.id, &ingress{id: conn.id})
 	}
-	router := g.ingresses[conn.id]
+	router := g.ingresses.Get(conn.id)
 	conn.ingress, conn.reporter = router, reporter
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
@@ -203,71 +161,70 @@ func (g *Gateway) register(conn *connection, hello *wirev1.Hello, verified bool)
 	return nil
 }
 
-func (g *Gateway) unregister(conn *connection) {
+// Release follows the end of the connection.
+func (c *Connection) Release() {
+	g := c.gateway
+	close(c.released)
 	defer g.tasks.Done()
 	g.mutex.Lock()
-	delete(g.connections, conn)
+	g.connections.Delete(c)
 	g.mutex.Unlock()
-	if router := conn.ingress; router != nil {
-		conn.reporter.Disconnect()
+	if router := c.ingress; router != nil {
+		c.reporter.Disconnect()
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
-		if router.conn == conn {
+		if router.conn == c {
 			router.conn = nil
-			router.disconnectedAt = clock.ReadProcessClock()
+			router.disconnectedAt = g.readClock()
 			if g.observer != nil {
-				g.observer.ObserveDisconnect(conn.id, router.disconnectedAt.Sub(conn.wire.LastReceived()))
+				g.observer.ObserveDisconnect(c.id, router.disconnectedAt.Sub(c.wire.LastReceived()))
 			}
 		}
 	}
 }
 
-// readMessages applies reports itself, so they never wait behind requests.
-func (c *connection) readMessages() error {
-	for {
-		frame, err := c.wire.ReadFrame()
-		if err != nil {
-			return err
-		}
-		if frame.Type != protocol.FrameMessage || c.ingress == nil && len(frame.Payload) > maxUnverifiedSize {
-			continue
-		}
-		received := &request{conn: c, arrivedAt: c.wire.LastReceived()}
-		if err := received.message.UnmarshalVT(frame.Payload); err != nil {
-			return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)
-		}
-		if c.ingress == nil {
-			received.sendError(apierror.New(apierror.NotReady, "the controller is starting or catching up"))
-			continue
-		}
-		switch body := received.message.Body.(type) {
-		case *wirev1.RouterMessage_Heartbeat:
-			c.reporter.ReportLoad(body.Heartbeat)
-			c.observeEpoch(ids.Epoch(body.Heartbeat.Epoch))
-			received.batch = c.wire.ReaderBatch()
-			err = received.sendReply(&wirev1.ControllerMessage{})
-		case *wirev1.RouterMessage_Devices:
-			c.observeDevices(body.Devices)
-		case *wirev1.RouterMessage_Links:
-			err = c.reporter.ReportLinks(body.Links)
-		case *wirev1.RouterMessage_Presence:
-			err = c.reporter.ReportPresence(body.Presence)
-			if c.gateway.observer != nil {
-				c.gateway.observer.ObserveTerminators(c.id, body.Presence)
-			}
-		case *wirev1.RouterMessage_Witness:
-			c.gateway.deliverWitnessReport(c, body.Witness)
-		default:
-			received.submit(len(frame.Payload))
-		}
-		if err != nil {
-			c.gateway.logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)
-		}
+// Receive handles one encoded RouterMessage, which it does not retain. It applies reports itself, so they
+// never wait behind requests. batch may be nil. After an error the caller must end the connection.
+func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error) {
+	if c.ingress == nil && len(payload) > maxUnverifiedSize {
+		return nil
 	}
+	received := &Request{conn: c, arrivedAt: c.wire.LastReceived(), batch: batch}
+	if err := received.message.UnmarshalVT(payload); err != nil {
+		return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)
+	}
+	if c.ingress == nil {
+		received.batch = nil
+		received.sendError(apierror.New(apierror.NotReady, "the controller is starting or catching up"))
+		return nil
+	}
+	switch body := received.message.Body.(type) {
+	case *wirev1.RouterMessage_Heartbeat:
+		c.reporter.ReportLoad(body.Heartbeat)
+		c.observeEpoch(ids.Epoch(body.Heartbeat.Epoch))
+		err = received.sendReply(&wirev1.ControllerMessage{})
+	case *wirev1.RouterMessage_Devices:
+		c.observeDevices(body.Devices)
+	case *wirev1.RouterMessage_Links:
+		err = c.reporter.ReportLinks(body.Links)
+	case *wirev1.RouterMessage_Presence:
+		err = c.reporter.ReportPresence(body.Presence)
+		if c.gateway.observer != nil {
+			c.gateway.observer.ObserveTerminators(c.id, body.Presence)
+		}
+	case *wirev1.RouterMessage_Witness:
+		c.gateway.deliverWitnessReport(c, body.Witness)
+	default:
+		received.submit(len(payload))
+	}
+	if err != nil {
+		c.gateway.logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)
+	}
+	return nil
 }
 
 // observeDevices holds the ingress's mutex, so that a replaced connection reports nothing more.
-func (c *connection) observeDevices(report *wirev1.DeviceReport) {
+func (c *Connection) observeDevices(report *wirev1.DeviceReport) {
 	if c.gateway.observer == nil {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -28,7 +27,7 @@ func checkBatchLength(field string, length, limit int) error {
 }
 
 // decide returns the answer to r in state. The reply is meaningless if the error is not nil.
-func (r *request) decide(state *decision.State) (*wirev1.ControllerMessage, error) {
+func (r *Request) decide(state *decision.State) (*wirev1.ControllerMessage, error) {
 	c, g := r.conn, r.conn.gateway
 	switch body := r.message.Body.(type) {
 	case *wirev1.RouterMessage_Login:
@@ -87,14 +86,14 @@ func (g *Gateway) decideLookup(state *decision.State, lookup *wirev1.LookupReque
 	return g.authority.LookupWithSession(state, lookup)
 }
 
-func (c *connection) decideRenewal(state *decision.State, renew *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
+func (c *Connection) decideRenewal(state *decision.State, renew *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
 	if renew.Device == nil {
 		return c.gateway.authority.RenewRouter(state, c.peer)
 	}
 	return c.gateway.authority.RenewWithSession(state, renew)
 }
 
-func (c *connection) decideDial(state *decision.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
+func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
 	g := c.gateway
 	reply, service, err := g.authority.AuthorizeDial(state, c.id, dial)
 	if err != nil {
@@ -116,7 +115,7 @@ func (c *connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 	return reply, nil
 }
 
-func (c *connection) issueTickets(state *decision.State, request *wirev1.TicketRequest) (*wirev1.TicketReply, error) {
+func (c *Connection) issueTickets(state *decision.State, request *wirev1.TicketRequest) (*wirev1.TicketReply, error) {
 	if err := cmp.Or(checkBatchLength("service_ids", len(request.ServiceIds), maxTicketCount), state.CheckLease(lease.Dial)); err != nil {
 		return nil, err
 	}
@@ -137,14 +136,14 @@ func (c *connection) issueTickets(state *decision.State, request *wirev1.TicketR
 	return reply, nil
 }
 
-func (c *connection) findRoutes(state *decision.State, request *wirev1.RouteRequest) (*wirev1.RouteReply, error) {
+func (c *Connection) findRoutes(state *decision.State, request *wirev1.RouteRequest) (*wirev1.RouteReply, error) {
 	if err := cmp.Or(checkBatchLength("keys", len(request.Keys), maxRouteCount), state.CheckLease(lease.Maintain)); err != nil {
 		return nil, err
 	}
 	return &wirev1.RouteReply{Routes: c.gateway.network.FindRoutes(c.id, request)}, nil
 }
 
-func (c *connection) findReturnPath(state *decision.State, request *wirev1.PathRequest) (*wirev1.PathReply, error) {
+func (c *Connection) findReturnPath(state *decision.State, request *wirev1.PathRequest) (*wirev1.PathReply, error) {
 	if err := state.CheckLease(lease.Maintain); err != nil {
 		return nil, err
 	}
@@ -164,7 +163,7 @@ func (c *connection) findReturnPath(state *decision.State, request *wirev1.PathR
 	return reply, nil
 }
 
-func (c *connection) confirmSessions(state *decision.State, request *wirev1.ConfirmRequest) (*wirev1.ConfirmReply, error) {
+func (c *Connection) confirmSessions(state *decision.State, request *wirev1.ConfirmRequest) (*wirev1.ConfirmReply, error) {
 	if err := cmp.Or(checkBatchLength("sessions", len(request.Sessions), maxSessionCount), state.CheckLease(lease.Dial)); err != nil {
 		return nil, err
 	}
@@ -186,9 +185,9 @@ func (c *connection) confirmSessions(state *decision.State, request *wirev1.Conf
 	return reply, nil
 }
 
-func (c *connection) confirmSession(state *decision.State, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
+func (c *Connection) confirmSession(state *decision.State, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
 	if check.Token != "" {
-		if err := c.budgets.admit(check.Device.GetIdentityId(), dialBudget, clock.ReadProcessClock()); err != nil {
+		if err := c.budgets.admit(check.Device.GetIdentityId(), dialBudget, c.gateway.readClock()); err != nil {
 			return nil, err
 		}
 	}

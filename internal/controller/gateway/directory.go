@@ -157,8 +157,12 @@ func (g *Gateway) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRe
 	return reply, nil
 }
 
-// computeDirectoryDigest returns Status.directory_digest.
+// computeDirectoryDigest returns Status.directory_digest. It is 0 during the warm-up, because the
+// digest of a partial view would make every device ask for a directory that is worse than its own.
 func (g *Gateway) computeDirectoryDigest(snapshot *store.Snapshot) uint64 {
+	if g.network.IsWarmingUp() {
+		return 0
+	}
 	hash := sha256.New()
 	for controller := range snapshot.Controllers() {
 		hash.Write(append([]byte(controller.Address), 0))

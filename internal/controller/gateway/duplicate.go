@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -25,37 +27,53 @@ type duplicate struct {
 
 // checkDuplicate returns CONFLICT if another process of the same router answers on its connection.
 // A restarted router waits here only if its previous process died silently within the last heartbeat.
-func (c *connection) checkDuplicate(hello *wirev1.Hello) error {
-	g := c.gateway
-	current := g.findConnection(c.id)
+func (g *Gateway) checkDuplicate(peer pki.Peer, hello *wirev1.Hello, source net.Addr) error {
+	id, state := ids.Router(peer.ID), g.authority.ReadState()
+	current := g.findConnection(id)
 	isOtherProcess := current != nil && current.incarnation != ids.Incarnation(hello.Incarnation)
-	if !isOtherProcess || clock.ReadProcessClock().Sub(current.wire.LastReceived()) > routing.OverdueSilence {
-		return nil
+	if _, refusal := state.AuthenticateRouter(peer); refusal == nil && isOtherProcess && g.isAnswering(current) {
+		return g.recordDuplicate(peer, hello, source, current)
+	}
+	return nil
+}
+
+// isAnswering waits for the router of conn, unless it is already silent.
+func (g *Gateway) isAnswering(conn *Connection) bool {
+	if g.readClock().Sub(conn.wire.LastReceived()) > routing.OverdueSilence {
+		return false
 	}
 	ctx, cancel := context.WithCancel(g.ctx)
 	defer cancel()
-	defer context.AfterFunc(current.lifetime, cancel)()
-	if len(g.queryConnections(ctx, []*connection{current})) == 0 {
-		return nil
-	}
+	go func() {
+		select {
+		case <-conn.released:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return len(g.queryConnections(ctx, []*Connection{conn})) > 0
+}
+
+// recordDuplicate returns the refusal of peer.
+func (g *Gateway) recordDuplicate(peer pki.Peer, hello *wirev1.Hello, source net.Addr, current *Connection) error {
 	err := apierror.New(apierror.Conflict, "router %q is a duplicate: another process with the same key is connected, with address %q; enroll each router separately",
-		c.peer.Name, current.address)
-	now := clock.ReadProcessClock()
+		peer.Name, current.address)
+	now := g.readClock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	known, found := g.duplicates[c.id]
+	known, found := g.duplicates[current.id]
 	if !found || now.Sub(known.loggedAt) > duplicateRetention {
 		known.loggedAt = now
-		g.logger.Error("refused a duplicate router", "router", c.peer.Name, "address", hello.Address, "source", c.wire.RemoteAddr().String(), "error", err)
+		g.logger.Error("refused a duplicate router", "router", peer.Name, "address", hello.Address, "source", source.String(), "error", err)
 	}
-	g.duplicates[c.id] = duplicate{address: hello.Address, refusedAt: now, loggedAt: known.loggedAt}
+	g.duplicates[current.id] = duplicate{address: hello.Address, refusedAt: now, loggedAt: known.loggedAt}
 	return err
 }
 
 // findConnection returns nil unless the router has a verified connection.
-func (g *Gateway) findConnection(id ids.Router) *connection {
+func (g *Gateway) findConnection(id ids.Router) *Connection {
 	g.mutex.Lock()
-	router := g.ingresses[id]
+	router := g.ingresses.Get(id)
 	g.mutex.Unlock()
 	if router == nil {
 		return nil
@@ -67,7 +85,7 @@ func (g *Gateway) findConnection(id ids.Router) *connection {
 
 // listDuplicates returns the address of each duplicate that was recently refused.
 func (g *Gateway) listDuplicates() map[ids.Router]string {
-	addresses, now := map[ids.Router]string{}, clock.ReadProcessClock()
+	addresses, now := map[ids.Router]string{}, g.readClock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for id, known := range g.duplicates {

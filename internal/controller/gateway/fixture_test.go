@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -144,7 +145,11 @@ func newFixture(t *testing.T) *fixture {
 			PublicKey: credentials.PublicKey(), ExchangeKey: credentials.ExchangeKey().PublicKey().Bytes()})
 	}
 	f.apply(store.Put(objects...))
-	f.gateway = New(Options{Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Blocks: f, Audit: f.recordAudit, Logger: slog.New(slog.DiscardHandler)})
+	f.gateway = New(Options{
+		Credentials: f.controller, Store: f.store, Lease: f, Witness: f, Blocks: f, Audit: f.recordAudit, Logger: slog.New(slog.DiscardHandler),
+		Incarnation: 1, ReadClock: clock.ReadProcessClock,
+	})
+	f.gateway.Start()
 	listener := must(transport.TCP{}.Listen("127.0.0.1:0"))
 	f.address = listener.Addr().String()
 	go transport.ServeTLS(listener, f.controller.ServerTLS(protocol.Control), f.gateway.ServeConn)

@@ -6,10 +6,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +20,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -65,9 +63,14 @@ type Options struct {
 	// Audit is called on the login and dial paths, and must not block.
 	Audit  func(AuditEvent)
 	Logger *slog.Logger
+	// Incarnation is random for each start, and not 0.
+	Incarnation ids.Incarnation
+	ReadClock   func() clock.Instant
 }
 
-// Gateway is safe for concurrent use.
+// Gateway is safe for concurrent use. Accept, Connection.Receive and the steps (RunTick, SendStatuses,
+// CollectChanges, PushConfigs, PushBlocks, SweepCircuits) start no goroutine and never wait.
+// Start runs the steps, and ServeConn the connections, on goroutines.
 type Gateway struct {
 	id          ids.Controller
 	incarnation ids.Incarnation
@@ -77,9 +80,11 @@ type Gateway struct {
 	observer    Observer
 	audit       func(AuditEvent)
 	logger      *slog.Logger
+	readClock   func() clock.Instant
 
-	authority    *decision.Authority
-	network      *routing.Network
+	authority *decision.Authority
+	network   *routing.Network
+	// scheduler is nil before Start.
 	scheduler    *schedule.Scheduler
 	httpsSources [httpsLaneCount]httpsSource
 	directory    directoryCache
@@ -94,6 +99,12 @@ type Gateway struct {
 	planMutex sync.Mutex
 	plan      atomic.Pointer[routing.Plan]
 
+	// pushedPlan belongs to PushConfigs, collectedAccessVersion to CollectChanges, tickedAt to RunTick and sweep to SweepCircuits.
+	pushedPlan             *routing.Plan
+	collectedAccessVersion uint64
+	tickedAt               clock.Instant
+	sweep                  sweepProgress
+
 	configTrigger, sweepTrigger, statusTrigger trigger
 	configStale                                atomic.Bool
 
@@ -103,8 +114,8 @@ type Gateway struct {
 
 	// Lock order: mutex, then ingress.mutex, then the locks of routing.Network.
 	mutex          sync.Mutex
-	connections    map[*connection]struct{}
-	ingresses      map[ids.Router]*ingress
+	connections    ordered.Map[*Connection, *Connection]
+	ingresses      ordered.Map[ids.Router, *ingress]
 	duplicates     map[ids.Router]duplicate
 	witnessQueries map[witnessQuery]chan<- witnessAnswer
 }
@@ -119,11 +130,12 @@ func (t trigger) signal() {
 	}
 }
 
-// New starts a Gateway with no connections.
+// New returns a Gateway with no connections.
 func New(options Options) *Gateway {
 	g := &Gateway{
 		id:          ids.Controller(options.Credentials.ID),
-		incarnation: ids.Incarnation(rand.Uint64() | 1),
+		incarnation: options.Incarnation,
+		readClock:   options.ReadClock,
 		store:       options.Store,
 		witness:     options.Witness,
 		blocks:      options.Blocks,
@@ -135,16 +147,12 @@ func New(options Options) *Gateway {
 			Controller:  ids.Controller(options.Credentials.ID),
 			ClusterID:   options.Credentials.ClusterID,
 			ExchangeKey: options.Credentials.ExchangeKey(),
-			ReadClock:   clock.ReadProcessClock,
+			ReadClock:   options.ReadClock,
 		}),
-		// One processor stays free to poll the network and to run consensus.
-		scheduler:       schedule.New(max(2, runtime.GOMAXPROCS(0)-1)),
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
 		configTrigger:   make(trigger, 1),
 		sweepTrigger:    make(trigger, 1),
 		statusTrigger:   make(trigger, 1),
-		connections:     map[*connection]struct{}{},
-		ingresses:       map[ids.Router]*ingress{},
 		duplicates:      map[ids.Router]duplicate{},
 		witnessQueries:  map[witnessQuery]chan<- witnessAnswer{},
 	}
@@ -152,15 +160,21 @@ func New(options Options) *Gateway {
 		g.logger = slog.Default()
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	initial := g.authority.ReadState()
+	g.sweep.state = g.authority.ReadState()
 	g.plan.Store(routing.NewPlan(g.store.Current()))
 	g.network.SetRouters(g.store)
+	return g
+}
+
+// Start runs the workers and the steps until Close.
+func (g *Gateway) Start() {
+	// One processor stays free to poll the network and to run consensus.
+	g.scheduler = schedule.New(max(2, runtime.GOMAXPROCS(0)-1))
 	g.tasks.Go(g.runStatusLoop)
-	g.tasks.Go(g.runConfigLoop)
+	g.tasks.Go(func() { g.runOnChange(g.configTrigger, maxConfigPause, g.PushConfigs) })
 	g.tasks.Go(g.runChangeLoop)
 	g.tasks.Go(g.runBlockLoop)
-	g.tasks.Go(func() { g.runSweepLoop(initial) })
-	return g
+	g.tasks.Go(func() { g.runOnChange(g.sweepTrigger, maxSweepPause, g.SweepCircuits) })
 }
 
 // Close ends every connection and waits for the gateway's goroutines.
@@ -195,16 +209,16 @@ func (g *Gateway) IsBlocked(id ids.Identity) bool {
 	return g.authority.ReadState().Blocks.Contains(id)
 }
 
-func (g *Gateway) listConnections() []*connection {
+func (g *Gateway) listConnections() []*Connection {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return slices.Collect(maps.Keys(g.connections))
+	return g.connections.CloneValues()
 }
 
 func (g *Gateway) listIngresses() []*ingress {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return slices.Collect(maps.Values(g.ingresses))
+	return g.ingresses.CloneValues()
 }
 
 // runOnChange calls round after each change of the store, each signal, and at

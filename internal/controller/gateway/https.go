@@ -5,7 +5,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway/schedule"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -92,7 +91,7 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, de
 		g.auditDecision(&state, kind, device, "", "", err)
 		return err
 	}}
-	arrivedAt, identity := clock.ReadProcessClock(), device.GetIdentityId()
+	arrivedAt, identity := g.readClock(), device.GetIdentityId()
 	source, rule := &g.httpsSources[identity%httpsLaneCount], handlings[kind]
 	if err := source.budgets.admit(identity, rule.budget, arrivedAt); err != nil {
 		task.Refuse(nil, err)
@@ -101,7 +100,7 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, de
 	}
 	select {
 	case err := <-task.result:
-		g.metrics.selectShard(identity).observe(kind, err, arrivedAt)
+		g.metrics.selectShard(identity).observe(kind, err, g.readClock().Sub(arrivedAt))
 		return reply, err
 	case <-ctx.Done():
 		return nil, apierror.New(apierror.Unavailable, "the request was canceled: %v", ctx.Err())

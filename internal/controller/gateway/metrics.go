@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
-	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
 type operation uint8
@@ -61,8 +60,8 @@ type metricsShard [operationCount]struct {
 
 func (m *metrics) selectShard(id uint32) *metricsShard { return &m.shards[id%metricsShardCount] }
 
-func (s *metricsShard) observe(kind operation, err error, arrivedAt clock.Instant) {
-	counters, latency := &s[kind], clock.ReadProcessClock().Sub(arrivedAt)
+func (s *metricsShard) observe(kind operation, err error, latency time.Duration) {
+	counters := &s[kind]
 	bucket, _ := slices.BinarySearch(LatencyBounds, latency)
 	counters.buckets[bucket].Add(1)
 	counters.sum.Add(int64(latency))

@@ -22,8 +22,10 @@ const (
 	maxSweepPause = 500 * time.Millisecond
 	// revokeInterval is how often a revocation is repeated until its circuit has ended.
 	revokeInterval = time.Second
-	// recordsPerSweeper is what one processor scans in about a third of a second.
-	recordsPerSweeper = 16_000_000
+	// filteredRecordsPerSweeper is what one processor scans in about a third of a second, if a scope skips most records.
+	filteredRecordsPerSweeper = 16_000_000
+	// checkedRecordsPerSweeper replaces it for a sweep that checks every record.
+	checkedRecordsPerSweeper = 50_000
 )
 
 // ingress holds what outlives one control connection of a router.
@@ -35,12 +37,12 @@ type ingress struct {
 	mutex sync.Mutex
 	table *circuit.Table
 	// conn is nil while the router is disconnected, since disconnectedAt.
-	conn           *connection
+	conn           *Connection
 	disconnectedAt clock.Instant
 }
 
 // applyCircuitReport makes this controller the owner of the reported circuits.
-func (c *connection) applyCircuitReport(report *wirev1.CircuitReport) (*wirev1.CircuitReply, error) {
+func (c *Connection) applyCircuitReport(report *wirev1.CircuitReport) (*wirev1.CircuitReply, error) {
 	g, router := c.gateway, c.ingress
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
@@ -74,7 +76,7 @@ func (c *connection) applyCircuitReport(report *wirev1.CircuitReport) (*wirev1.C
 
 // observeEpoch drops the records of an ingress that has chosen another owner. It skips a table that is
 // being swept, so that the reader never waits. The next heartbeat repeats the epoch.
-func (c *connection) observeEpoch(epoch ids.Epoch) {
+func (c *Connection) observeEpoch(epoch ids.Epoch) {
 	if router := c.ingress; router.mutex.TryLock() {
 		defer router.mutex.Unlock()
 		if router.conn == c {
@@ -83,35 +85,43 @@ func (c *connection) observeEpoch(epoch ids.Epoch) {
 	}
 }
 
-// runSweepLoop revokes the circuits that changes after swept no longer allow.
-func (g *Gateway) runSweepLoop(swept decision.State) {
-	var sweptAt time.Time
-	var recordCount atomic.Int64
-	g.runOnChange(g.sweepTrigger, maxSweepPause, func() {
-		scope, current := &decision.Scope{}, g.authority.ReadState()
-		scope.AddChanges(&swept, &current)
-		swept = current
-		if scope.IsEmpty() && time.Since(sweptAt) < revokeInterval {
-			return
+// sweepProgress describes the last sweep.
+type sweepProgress struct {
+	state       decision.State
+	startedAt   clock.Instant
+	recordCount atomic.Int64
+}
+
+// SweepCircuits revokes the circuits that the changes since its last call no longer allow. Calls must not overlap.
+func (g *Gateway) SweepCircuits() {
+	scope, current, last := &decision.Scope{}, g.authority.ReadState(), &g.sweep
+	scope.AddChanges(&last.state, &current)
+	last.state = current
+	if scope.IsEmpty() && g.readClock().Sub(last.startedAt) < revokeInterval {
+		return
+	}
+	last.startedAt = g.readClock()
+	// A burst on many processors shows in the dials' p99, so a sweep takes only as many as it needs.
+	recordsPerSweeper := int64(filteredRecordsPerSweeper)
+	if scope.IsAll() {
+		recordsPerSweeper = checkedRecordsPerSweeper
+	}
+	sweeperCount := min(max(1, runtime.GOMAXPROCS(0)/2), 1+int(last.recordCount.Swap(0)/recordsPerSweeper))
+	sweepIngresses := func(part []*ingress) {
+		for _, router := range part {
+			last.recordCount.Add(int64(g.sweepIngress(router, scope)))
 		}
-		sweptAt = time.Now()
-		// A burst on many processors shows in the dials' p99, so a sweep takes only as many as it needs.
-		sweeperCount := max(1, runtime.GOMAXPROCS(0)/2)
-		if !scope.IsAll() {
-			sweeperCount = min(sweeperCount, 1+int(recordCount.Load()/recordsPerSweeper))
-		}
-		recordCount.Store(0)
-		ingresses := g.listIngresses()
-		var sweepers sync.WaitGroup
-		for part := range slices.Chunk(ingresses, 1+len(ingresses)/sweeperCount) {
-			sweepers.Go(func() {
-				for _, router := range part {
-					recordCount.Add(int64(g.sweepIngress(router, scope)))
-				}
-			})
-		}
-		sweepers.Wait()
-	})
+	}
+	ingresses := g.listIngresses()
+	if sweeperCount == 1 {
+		sweepIngresses(ingresses)
+		return
+	}
+	var sweepers sync.WaitGroup
+	for part := range slices.Chunk(ingresses, 1+len(ingresses)/sweeperCount) {
+		sweepers.Go(func() { sweepIngresses(part) })
+	}
+	sweepers.Wait()
 }
 
 func (g *Gateway) sweepIngress(router *ingress, scope *decision.Scope) (recordCount int) {

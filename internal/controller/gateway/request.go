@@ -21,11 +21,22 @@ const (
 	maxWaitingSessions = 16
 )
 
-// request is a router's message on its way through the scheduler.
-type request struct {
-	conn      *connection
+// Executor decides when and where the requests of a connection run.
+type Executor interface {
+	// Submit calls request.Run or request.Refuse, now or later.
+	Submit(request *Request)
+	// RunAtIndex calls run when the store reaches index, or after at most decision.IndexWaitTimeout.
+	RunAtIndex(index uint64, run func())
+}
+
+// Request is a router's message on its way through an Executor.
+type Request struct {
+	conn      *Connection
 	arrivedAt clock.Instant
 	operation operation
+	handling  handling
+	// size is that of the encoded message.
+	size int
 	// The next four fields are set if the message has them.
 	device   *wirev1.Device
 	service  string
@@ -63,7 +74,7 @@ var handlings = [operationCount]handling{
 }
 
 // describe sets the fields that depend on the message's type. It returns false for an unknown type.
-func (r *request) describe() bool {
+func (r *Request) describe() bool {
 	switch body := r.message.Body.(type) {
 	case *wirev1.RouterMessage_Login:
 		r.operation, r.device, r.minIndex = operationLogin, body.Login.Device, body.Login.MinIndex
@@ -100,10 +111,12 @@ func (r *request) describe() bool {
 	return true
 }
 
-// submit answers r or queues it. It runs on the reader's goroutine, which a full lane of required requests blocks.
-func (r *request) submit(size int) {
-	c, scheduler := r.conn, r.conn.gateway.scheduler
-	r.batch = c.wire.ReaderBatch()
+// Class returns the class in which the request is scheduled.
+func (r *Request) Class() schedule.Class { return r.handling.class }
+
+// submit refuses r, or passes it to the connection's Executor.
+func (r *Request) submit(size int) {
+	c := r.conn
 	if !r.describe() {
 		r.sendError(apierror.New(apierror.InvalidArgument, "the message type is unknown or out of order"))
 		return
@@ -125,32 +138,19 @@ func (r *request) submit(size int) {
 			return
 		}
 	}
-	lane := &c.lanes[rule.class]
-	if r.operation == operationReport {
-		lane = &c.reportLane
-	}
-	if rule.isCheap && size <= maxInlineSize && scheduler.AdmitInline(lane, r.arrivedAt) {
-		r.Run(r.batch)
-		return
-	}
-	if rule.isRequired {
-		r.batch.Flush()
-		scheduler.WaitForRoom(lane)
-	}
-	scheduler.Submit(lane, schedule.Request{
-		Task: r, Class: rule.class, Required: rule.isRequired, Identity: r.device.GetIdentityId(), Size: size, ArrivedAt: r.arrivedAt,
-	})
+	r.handling, r.size = rule, size
+	c.executor.Submit(r)
 }
 
 // Refuse implements schedule.Task.
-func (r *request) Refuse(batch *transport.Batch, err error) {
+func (r *Request) Refuse(batch *transport.Batch, err error) {
 	r.batch = batch
 	r.finish(nil, nil, err)
 }
 
 // Run implements schedule.Task. A controller that is behind may allow a request, but it repeats
 // a denial once it has caught up, or answers STALE_REPLICA.
-func (r *request) Run(batch *transport.Batch) {
+func (r *Request) Run(batch *transport.Batch) {
 	r.batch = batch
 	g := r.conn.gateway
 	state := g.authority.ReadState()
@@ -163,20 +163,13 @@ func (r *request) Run(batch *transport.Batch) {
 		r.finish(&state, reply, err)
 		return
 	}
-	if !g.waitingRequests.TryAcquire(1) {
-		r.finish(&state, nil, decision.CheckIndex(state.Snapshot, floor))
-		return
-	}
-	// The wait holds neither a worker nor the reader.
 	r.batch = nil
-	go r.runAtIndex(floor)
+	r.conn.executor.RunAtIndex(floor, func() { r.finishAtIndex(floor) })
 }
 
-func (r *request) runAtIndex(floor uint64) {
-	g := r.conn.gateway
-	defer g.waitingRequests.Release(1)
-	_, err := g.authority.WaitForIndex(g.ctx, floor)
-	state := g.authority.ReadState()
+func (r *Request) finishAtIndex(floor uint64) {
+	state := r.conn.gateway.authority.ReadState()
+	err := decision.CheckIndex(state.Snapshot, floor)
 	var reply *wirev1.ControllerMessage
 	// An egress judges a verdict by its index, and needs one even from a controller that stays behind.
 	if err == nil || r.operation == operationRevalidate {
@@ -205,7 +198,7 @@ func (g *Gateway) computeIndexFloor(err error, minIndex uint64, sessionToken str
 }
 
 // finish sends reply, or err if that is not nil, and accounts for r. state is nil if r was shed.
-func (r *request) finish(state *decision.State, reply *wirev1.ControllerMessage, err error) {
+func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage, err error) {
 	c := r.conn
 	if state != nil {
 		err = state.AddIndex(err)
@@ -217,11 +210,11 @@ func (r *request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 	if err != nil {
 		r.sendError(err)
 	}
-	c.metrics.observe(r.operation, err, r.arrivedAt)
+	c.metrics.observe(r.operation, err, c.gateway.readClock().Sub(r.arrivedAt))
 }
 
 // sendReply refuses a large reply while the connection has a backlog, because a full queue would close it.
-func (r *request) sendReply(reply *wirev1.ControllerMessage) error {
+func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 	c, identity := r.conn, r.device.GetIdentityId()
 	if reply.RequestId = r.message.RequestId; reply.RequestId == 0 {
 		return nil
@@ -236,14 +229,14 @@ func (r *request) sendReply(reply *wirev1.ControllerMessage) error {
 	case r.operation != operationReport && c.wire.QueueSize() > maxReplyBacklog:
 		return schedule.NewOverloadError("the router's send queue is full")
 	case identity != 0:
-		c.budgets.chargeReply(identity, size, clock.ReadProcessClock())
+		c.budgets.chargeReply(identity, size, c.gateway.readClock())
 	}
 	_ = c.wire.SendMessage(r.batch, protocol.Flow{Ingress: c.id, Identity: ids.Identity(identity)}, 0, reply)
 	return nil
 }
 
 // sendError drops the error of a message that is not a request.
-func (r *request) sendError(err error) {
+func (r *Request) sendError(err error) {
 	if r.message.RequestId != 0 {
 		_ = r.conn.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(r.message.RequestId, err))
 	}

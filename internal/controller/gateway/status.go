@@ -27,28 +27,22 @@ const (
 
 // runStatusLoop bypasses the scheduler, so no backlog of requests delays a Status.
 func (g *Gateway) runStatusLoop() {
-	var tickedAt clock.Instant
 	// earlySlotCount is how many more slots follow each other at the pace of earlyStatusInterval.
 	var earlySlotCount int
 	for g.ctx.Err() == nil {
 		dueAt, connections := clock.ReadProcessClock(), g.listConnections()
-		if tickedAt == 0 || dueAt.Sub(tickedAt) >= protocol.StatusInterval {
-			g.runTick(connections, tickedAt, dueAt)
-			tickedAt = dueAt
+		if g.tickedAt == 0 || dueAt.Sub(g.tickedAt) >= protocol.StatusInterval {
+			g.RefreshBeacon()
+			g.RunTick(dueAt)
 		}
 		// The number of enrolled routers seldom changes, so a router keeps its slot.
-		slots := make([][]*connection, min(1+g.plan.Load().RouterCount()/minSlotSize, maxSlotCount))
+		slots := make([][]*Connection, min(1+g.plan.Load().RouterCount()/minSlotSize, maxSlotCount))
 		for _, conn := range connections {
 			slot := int(conn.peer.ID) % len(slots)
 			slots[slot] = append(slots[slot], conn)
 		}
 		for _, slot := range slots {
-			g.sendStatus(slot)
-			// A state from before the connections were listed might lack a router.
-			state := g.authority.ReadState()
-			for _, conn := range slot {
-				conn.checkAuthentication(&state)
-			}
+			g.SendStatuses(slot)
 			earlyAt := dueAt.Add(earlyStatusInterval / time.Duration(len(slots)))
 			if earlySlotCount = max(0, earlySlotCount-1); earlySlotCount > 0 {
 				dueAt = earlyAt
@@ -77,21 +71,36 @@ func (g *Gateway) waitUntil(dueAt clock.Instant, wake trigger) bool {
 	return false
 }
 
-// runTick does what is due once in a protocol.StatusInterval, however early the statuses are.
-func (g *Gateway) runTick(connections []*connection, previousTick, now clock.Instant) {
+// RefreshBeacon signs the cluster time that the next statuses carry.
+func (g *Gateway) RefreshBeacon() {
 	state := g.authority.ReadState()
-	if state.Status.Ready && g.configStale.Load() {
+	g.beacon.Store(g.authority.SignBeacon(&state))
+}
+
+// RunTick does what is due once in a protocol.StatusInterval, however early the statuses are. Calls must not overlap.
+func (g *Gateway) RunTick(now clock.Instant) {
+	if g.authority.ReadState().Status.Ready && g.configStale.Load() {
 		g.configTrigger.signal()
 	}
-	g.beacon.Store(g.authority.SignBeacon(&state))
 	g.dropExpiredIngresses(now)
+	for _, conn := range g.listConnections() {
+		conn.checkLiveness(g.tickedAt)
+	}
+	g.tickedAt = now
+}
+
+// SendStatuses sends a Status on each of connections, and closes those whose router is no longer valid.
+func (g *Gateway) SendStatuses(connections []*Connection) {
+	g.sendStatus(connections)
+	// A state from before the connections were listed might lack a router.
+	state := g.authority.ReadState()
 	for _, conn := range connections {
-		conn.checkLiveness(previousTick)
+		conn.checkAuthentication(&state)
 	}
 }
 
 // sendStatus builds one message for all of the connections that have been told the same.
-func (g *Gateway) sendStatus(connections []*connection) {
+func (g *Gateway) sendStatus(connections []*Connection) {
 	if len(connections) == 0 {
 		return
 	}
@@ -142,7 +151,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 	return status
 }
 
-func (c *connection) checkLiveness(previousTick clock.Instant) {
+func (c *Connection) checkLiveness(previousTick clock.Instant) {
 	if c.silentTickCount++; c.wire.LastReceived() >= previousTick {
 		c.silentTickCount = 0
 	}
@@ -154,11 +163,11 @@ func (c *connection) checkLiveness(previousTick clock.Instant) {
 // checkAuthentication disconnects a router that was deleted or has a new key.
 // It also ends a witness-only connection once the key can be checked, because
 // the router repeats its reports only on a new one.
-func (c *connection) checkAuthentication(state *decision.State) {
+func (c *Connection) checkAuthentication(state *decision.State) {
 	_, err := state.AuthenticateRouter(c.peer)
 	switch {
 	case err != nil && (state.Status.Ready || c.ingress != nil):
-		c.refuse(err)
+		c.gateway.refuse(c.wire, c.peer, err)
 	case err == nil && c.ingress == nil:
 		c.wire.CloseAfterFlush(flushTimeout)
 	}
@@ -168,12 +177,12 @@ func (c *connection) checkAuthentication(state *decision.State) {
 func (g *Gateway) dropExpiredIngresses(now clock.Instant) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for id, router := range g.ingresses {
+	for _, router := range g.ingresses.CloneValues() {
 		if !router.mutex.TryLock() {
 			continue
 		}
 		if router.conn == nil && now.Sub(router.disconnectedAt) > recordRetention {
-			delete(g.ingresses, id)
+			g.ingresses.Delete(router.id)
 		}
 		router.mutex.Unlock()
 	}

@@ -18,7 +18,7 @@ const (
 
 // witnessQuery is pending until its first reply, so that one router cannot answer for the others.
 type witnessQuery struct {
-	conn  *connection
+	conn  *Connection
 	nonce uint64
 }
 
@@ -30,11 +30,11 @@ type witnessAnswer struct {
 // QueryWitnesses asks enrolled routers for a report, and returns those that
 // arrive within witnessQueryTimeout. Their signatures are unverified.
 func (g *Gateway) QueryWitnesses(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
-	witnesses := slices.DeleteFunc(g.listConnections(), func(conn *connection) bool { return conn.ingress == nil })
+	witnesses := slices.DeleteFunc(g.listConnections(), func(conn *Connection) bool { return conn.ingress == nil })
 	return g.queryConnections(ctx, witnesses[:min(len(witnesses), maxWitnessCount)])
 }
 
-func (g *Gateway) queryConnections(ctx context.Context, witnesses []*connection) map[ids.Router]*wirev1.WitnessReport {
+func (g *Gateway) queryConnections(ctx context.Context, witnesses []*Connection) map[ids.Router]*wirev1.WitnessReport {
 	var random [8]byte
 	rand.Read(random[:])
 	nonce := binary.BigEndian.Uint64(random[:])
@@ -68,7 +68,7 @@ func (g *Gateway) queryConnections(ctx context.Context, witnesses []*connection)
 	return reports
 }
 
-func (g *Gateway) deliverWitnessReport(conn *connection, report *wirev1.WitnessReport) {
+func (g *Gateway) deliverWitnessReport(conn *Connection, report *wirev1.WitnessReport) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	query := witnessQuery{conn, report.GetNonce()}

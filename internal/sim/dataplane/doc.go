@@ -1,7 +1,6 @@
 // Package dataplane runs whole networks on one goroutine, from a seed, and checks
 // the data plane's invariants. Routers, devices and endpoints are the product's
-// sans-I/O code. A controller is the product's decision, routing, circuit and store
-// code behind a model of its gateway and of consensus.
+// sans-I/O code. A controller is the product's gateway and store behind a model of consensus.
 //
 //	HOLDFAST_SEED=7 go test -v -run 'TestSimulation$'                 # one seed, with a trace
 //	HOLDFAST_SEED=7 HOLDFAST_TRACE=frames go test -v -run 'TestSimulation$'

@@ -240,8 +240,7 @@ func TestReplyToWithdrawnBindIsNotTakenForBinding(t *testing.T) {
 	s.runFor(2 * time.Second)
 	preferred.crash(stateExited)
 	s.runFor(10 * time.Second)
-	state := s.controllers[0].authority.ReadState()
-	if terminators := s.controllers[0].network.ListTerminators(&state, 2); !slices.ContainsFunc(terminators, func(each routing.TerminatorStatus) bool { return each.Router == 2 }) {
+	if terminators := s.controllers[0].gateway.ListTerminators(); !slices.ContainsFunc(terminators, func(each routing.TerminatorStatus) bool { return each.Service == 2 && each.Router == 2 }) {
 		t.Errorf("terminators = %+v, expected one at router 2", terminators)
 	}
 }

@@ -174,8 +174,7 @@ func (w *world) checkLeaks() {
 		w.fail(invariantLeak, "the egresses hold %d terminators, expected %d to %d", terminatorCount, offeredCount, attachedCount)
 	}
 	for _, c := range w.controllers {
-		state := c.authority.ReadState()
-		if count := len(c.network.ListTerminators(&state, 0)); !c.isRemoved && count != offeredCount {
+		if count := len(c.gateway.ListTerminators()); !c.isRemoved && count != offeredCount {
 			w.fail(invariantLeak, "%s holds %d terminators, expected %d", c.name, count, offeredCount)
 		}
 	}
@@ -191,7 +190,10 @@ func (w *world) checkRecords(r *router) {
 		if c.isRemoved {
 			continue
 		}
-		for record := range c.peers[r.id-1].table.All() {
+		for record := range c.gateway.Circuits() {
+			if record.ID.Ingress != r.id {
+				continue
+			}
 			_, isOpen := r.records.circuits[record.ID.Sequence]
 			if !isOpen || record.ID.Incarnation != r.node.Incarnation || ids.Controller(c.credentials.ID) != r.records.owner || record.Epoch != r.records.epoch {
 				w.fail(invariantLeak, "%s holds %+v: is_open=%t owner=%d epoch=%d", c.name, record, isOpen, r.records.owner, r.records.epoch)
