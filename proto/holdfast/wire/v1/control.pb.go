@@ -28,6 +28,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Verdict is what a controller knows of a HeldTerminator.
+type Verdict int32
+
+const (
+	// The controller hears the egress, and policy allows the terminator. It is gone unless the ticket lists it.
+	Verdict_VERDICT_UNSPECIFIED Verdict = 0
+	// The controller does not hear the egress, or lacks the state that allowed the terminator.
+	Verdict_VERDICT_UNKNOWN Verdict = 1
+	// The host may not serve the service.
+	Verdict_VERDICT_DENIED Verdict = 2
+	// The host may not use the egress.
+	Verdict_VERDICT_ROUTER_DENIED Verdict = 3
+)
+
+// Enum value maps for Verdict.
+var (
+	Verdict_name = map[int32]string{
+		0: "VERDICT_UNSPECIFIED",
+		1: "VERDICT_UNKNOWN",
+		2: "VERDICT_DENIED",
+		3: "VERDICT_ROUTER_DENIED",
+	}
+	Verdict_value = map[string]int32{
+		"VERDICT_UNSPECIFIED":   0,
+		"VERDICT_UNKNOWN":       1,
+		"VERDICT_DENIED":        2,
+		"VERDICT_ROUTER_DENIED": 3,
+	}
+)
+
+func (x Verdict) Enum() *Verdict {
+	p := new(Verdict)
+	*p = x
+	return p
+}
+
+func (x Verdict) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+	return file_holdfast_wire_v1_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Verdict) Type() protoreflect.EnumType {
+	return &file_holdfast_wire_v1_control_proto_enumTypes[0]
+}
+
+func (x Verdict) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verdict.Descriptor instead.
+func (Verdict) EnumDescriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{0}
+}
+
 type RouterMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nonzero in a request, and repeated in its one reply.
@@ -934,7 +991,9 @@ type Status struct {
 	// Whether routers are still connecting after the controller's start, so that its tickets and routes may be incomplete.
 	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
 	// Present while the controller is overloaded. Its level is for each router.
-	Load          *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
+	Load *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
+	// Equal at controllers that hear the same routers, and so know of the same listeners and links. 0 if unknown.
+	HeardDigest   uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,8 +1154,15 @@ func (x *Status) GetLoad() *Load {
 	return nil
 }
 
-// Changes tells a router which of its cached answers to ask for again. It is a
-// hint, and never a denial.
+func (x *Status) GetHeardDigest() uint64 {
+	if x != nil {
+		return x.HeardDigest
+	}
+	return 0
+}
+
+// Changes tells a router which of its cached answers to ask for again. Apart from
+// denials it is a hint.
 type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last index at which lost or something in the next four fields changed, or 0.
@@ -1121,7 +1187,9 @@ type Changes struct {
 	// Whether a transit router or a link came up, so that an incomplete RouteEntry may improve.
 	HasNewLinks bool `protobuf:"varint,10,opt,name=has_new_links,json=hasNewLinks,proto3" json:"has_new_links,omitempty"`
 	// The indexes whose writes a forced recovery may have undone. An answer at any other is not affected by it.
-	Lost          *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost *IndexRange `protobuf:"bytes,11,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Those of the named subjects that have no access at revocation_index.
+	Denials       []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1301,84 @@ func (x *Changes) GetLost() *IndexRange {
 	return nil
 }
 
+func (x *Changes) GetDenials() []*Denial {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
+// Denial names one deleted, blocked or rekeyed subject. It overrides every allow from a lesser index.
+type Denial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of these three is set.
+	IdentityId uint32 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
+	ServiceId  uint32 `protobuf:"varint,2,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	RouterId   uint32 `protobuf:"varint,3,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
+	// The one key of identity_id that is not denied, or 0.
+	ValidKeyPrefix uint64 `protobuf:"fixed64,4,opt,name=valid_key_prefix,json=validKeyPrefix,proto3" json:"valid_key_prefix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Denial) Reset() {
+	*x = Denial{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Denial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Denial) ProtoMessage() {}
+
+func (x *Denial) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Denial.ProtoReflect.Descriptor instead.
+func (*Denial) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Denial) GetIdentityId() uint32 {
+	if x != nil {
+		return x.IdentityId
+	}
+	return 0
+}
+
+func (x *Denial) GetServiceId() uint32 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *Denial) GetRouterId() uint32 {
+	if x != nil {
+		return x.RouterId
+	}
+	return 0
+}
+
+func (x *Denial) GetValidKeyPrefix() uint64 {
+	if x != nil {
+		return x.ValidKeyPrefix
+	}
+	return 0
+}
+
 // IndexRange holds the log indexes between its fields, and neither of them.
 type IndexRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1244,7 +1390,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1402,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[6]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1415,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexRange) GetAfter() uint64 {
@@ -1291,13 +1437,15 @@ type ServiceChange struct {
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// As in Ticket.
 	PresenceDigest uint64 `protobuf:"fixed64,2,opt,name=presence_digest,json=presenceDigest,proto3" json:"presence_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The TicketEgress.tag of each terminator whose router is live. Empty if there are none, or too many.
+	LiveTags      []uint64 `protobuf:"fixed64,60,rep,packed,name=live_tags,json=liveTags,proto3" json:"live_tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceChange) Reset() {
 	*x = ServiceChange{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1457,7 @@ func (x *ServiceChange) String() string {
 func (*ServiceChange) ProtoMessage() {}
 
 func (x *ServiceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1470,7 @@ func (x *ServiceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceChange.ProtoReflect.Descriptor instead.
 func (*ServiceChange) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServiceChange) GetServiceId() uint32 {
@@ -1339,6 +1487,13 @@ func (x *ServiceChange) GetPresenceDigest() uint64 {
 	return 0
 }
 
+func (x *ServiceChange) GetLiveTags() []uint64 {
+	if x != nil {
+		return x.LiveTags
+	}
+	return nil
+}
+
 type RouterIncarnation struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
@@ -1350,7 +1505,7 @@ type RouterIncarnation struct {
 
 func (x *RouterIncarnation) Reset() {
 	*x = RouterIncarnation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1517,7 @@ func (x *RouterIncarnation) String() string {
 func (*RouterIncarnation) ProtoMessage() {}
 
 func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1530,7 @@ func (x *RouterIncarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterIncarnation.ProtoReflect.Descriptor instead.
 func (*RouterIncarnation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RouterIncarnation) GetRouterId() uint32 {
@@ -1397,14 +1552,16 @@ type BlockList struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Blocks []*RelayedBlock        `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// From a controller: the index of its state. In a reply, that state has settled every omitted block.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// In a reply: the identities of the omitted blocks that have no access at index.
+	Denials       []*Denial `protobuf:"bytes,60,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlockList) Reset() {
 	*x = BlockList{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1573,7 @@ func (x *BlockList) String() string {
 func (*BlockList) ProtoMessage() {}
 
 func (x *BlockList) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1586,7 @@ func (x *BlockList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockList.ProtoReflect.Descriptor instead.
 func (*BlockList) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BlockList) GetBlocks() []*RelayedBlock {
@@ -1446,6 +1603,13 @@ func (x *BlockList) GetIndex() uint64 {
 	return 0
 }
 
+func (x *BlockList) GetDenials() []*Denial {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
 type RelayedBlock struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
@@ -1457,7 +1621,7 @@ type RelayedBlock struct {
 
 func (x *RelayedBlock) Reset() {
 	*x = RelayedBlock{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1633,7 @@ func (x *RelayedBlock) String() string {
 func (*RelayedBlock) ProtoMessage() {}
 
 func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1646,7 @@ func (x *RelayedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBlock.ProtoReflect.Descriptor instead.
 func (*RelayedBlock) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayedBlock) GetIdentityId() uint32 {
@@ -1521,7 +1685,7 @@ type RouterConfig struct {
 
 func (x *RouterConfig) Reset() {
 	*x = RouterConfig{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1697,7 @@ func (x *RouterConfig) String() string {
 func (*RouterConfig) ProtoMessage() {}
 
 func (x *RouterConfig) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1710,7 @@ func (x *RouterConfig) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterConfig.ProtoReflect.Descriptor instead.
 func (*RouterConfig) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RouterConfig) GetIndex() uint64 {
@@ -1637,7 +1801,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1813,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1826,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllerInfo) GetId() uint32 {
@@ -1730,7 +1894,7 @@ type LinkPeer struct {
 
 func (x *LinkPeer) Reset() {
 	*x = LinkPeer{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1906,7 @@ func (x *LinkPeer) String() string {
 func (*LinkPeer) ProtoMessage() {}
 
 func (x *LinkPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1919,7 @@ func (x *LinkPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkPeer.ProtoReflect.Descriptor instead.
 func (*LinkPeer) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkPeer) GetId() uint32 {
@@ -1819,7 +1983,7 @@ type HostedTerminator struct {
 
 func (x *HostedTerminator) Reset() {
 	*x = HostedTerminator{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1995,7 @@ func (x *HostedTerminator) String() string {
 func (*HostedTerminator) ProtoMessage() {}
 
 func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[14]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2008,7 @@ func (x *HostedTerminator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostedTerminator.ProtoReflect.Descriptor instead.
 func (*HostedTerminator) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostedTerminator) GetServiceId() uint32 {
@@ -1921,7 +2085,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2097,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[15]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2110,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LinkReport) GetFull() bool {
@@ -1975,7 +2139,7 @@ type LinkState struct {
 
 func (x *LinkState) Reset() {
 	*x = LinkState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2151,7 @@ func (x *LinkState) String() string {
 func (*LinkState) ProtoMessage() {}
 
 func (x *LinkState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[16]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2164,7 @@ func (x *LinkState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkState.ProtoReflect.Descriptor instead.
 func (*LinkState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LinkState) GetPeerId() uint32 {
@@ -2043,7 +2207,7 @@ type PresenceReport struct {
 
 func (x *PresenceReport) Reset() {
 	*x = PresenceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2219,7 @@ func (x *PresenceReport) String() string {
 func (*PresenceReport) ProtoMessage() {}
 
 func (x *PresenceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[17]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2232,7 @@ func (x *PresenceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PresenceReport.ProtoReflect.Descriptor instead.
 func (*PresenceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PresenceReport) GetFull() bool {
@@ -2104,14 +2268,16 @@ type Presence struct {
 	// HostedTerminator.id, or 0.
 	TerminatorId uint32 `protobuf:"varint,9,opt,name=terminator_id,json=terminatorId,proto3" json:"terminator_id,omitempty"`
 	// As in Unbind. It holds for the listener if any of its routers reports it.
-	IsDraining    bool `protobuf:"varint,10,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	IsDraining bool `protobuf:"varint,10,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// As in BindRequest.
+	IsUnhealthy   bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2289,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[18]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2302,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Presence) GetServiceId() uint32 {
@@ -2209,6 +2375,13 @@ func (x *Presence) GetIsDraining() bool {
 	return false
 }
 
+func (x *Presence) GetIsUnhealthy() bool {
+	if x != nil {
+		return x.IsUnhealthy
+	}
+	return false
+}
+
 // DeviceReport says which devices are connected to the router.
 type DeviceReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2221,7 +2394,7 @@ type DeviceReport struct {
 
 func (x *DeviceReport) Reset() {
 	*x = DeviceReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2406,7 @@ func (x *DeviceReport) String() string {
 func (*DeviceReport) ProtoMessage() {}
 
 func (x *DeviceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[19]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2419,7 @@ func (x *DeviceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceReport.ProtoReflect.Descriptor instead.
 func (*DeviceReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeviceReport) GetFull() bool {
@@ -2283,7 +2456,7 @@ type DeviceState struct {
 
 func (x *DeviceState) Reset() {
 	*x = DeviceState{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2468,7 @@ func (x *DeviceState) String() string {
 func (*DeviceState) ProtoMessage() {}
 
 func (x *DeviceState) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[20]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2481,7 @@ func (x *DeviceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeviceState.ProtoReflect.Descriptor instead.
 func (*DeviceState) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeviceState) GetIdentityId() uint32 {
@@ -2379,7 +2552,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2564,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[21]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2577,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Device) GetIdentityId() uint32 {
@@ -2449,7 +2622,7 @@ type LoginRequest struct {
 
 func (x *LoginRequest) Reset() {
 	*x = LoginRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2634,7 @@ func (x *LoginRequest) String() string {
 func (*LoginRequest) ProtoMessage() {}
 
 func (x *LoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[22]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2647,7 @@ func (x *LoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginRequest.ProtoReflect.Descriptor instead.
 func (*LoginRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoginRequest) GetDevice() *Device {
@@ -2552,14 +2725,16 @@ type LoginReply struct {
 	// Absent if the request has its hash.
 	KeySet *CertifiedKeySet `protobuf:"bytes,9,opt,name=key_set,json=keySet,proto3" json:"key_set,omitempty"`
 	// For the router, which removes it.
-	Confirmation  *Confirmation `protobuf:"bytes,10,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	Confirmation *Confirmation `protobuf:"bytes,10,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// Each is an encoded Signed Grant. Together they list the services of the confirmation that the token does not.
+	Grants        [][]byte `protobuf:"bytes,60,rep,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoginReply) Reset() {
 	*x = LoginReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2746,7 @@ func (x *LoginReply) String() string {
 func (*LoginReply) ProtoMessage() {}
 
 func (x *LoginReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[23]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2759,7 @@ func (x *LoginReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoginReply.ProtoReflect.Descriptor instead.
 func (*LoginReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LoginReply) GetToken() string {
@@ -2657,6 +2832,13 @@ func (x *LoginReply) GetConfirmation() *Confirmation {
 	return nil
 }
 
+func (x *LoginReply) GetGrants() [][]byte {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 // Confirmation lets an ingress open circuits for one connection from its cache.
 type Confirmation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2676,7 +2858,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2870,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[24]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2883,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Confirmation) GetSessionExpiryMs() int64 {
@@ -2749,7 +2931,7 @@ type ConfirmRequest struct {
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2943,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[25]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2956,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmRequest) GetSessions() []*SessionCheck {
@@ -2797,7 +2979,7 @@ type SessionCheck struct {
 
 func (x *SessionCheck) Reset() {
 	*x = SessionCheck{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2991,7 @@ func (x *SessionCheck) String() string {
 func (*SessionCheck) ProtoMessage() {}
 
 func (x *SessionCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[26]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3004,7 @@ func (x *SessionCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionCheck.ProtoReflect.Descriptor instead.
 func (*SessionCheck) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SessionCheck) GetDevice() *Device {
@@ -2857,7 +3039,7 @@ type ConfirmReply struct {
 
 func (x *ConfirmReply) Reset() {
 	*x = ConfirmReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3051,7 @@ func (x *ConfirmReply) String() string {
 func (*ConfirmReply) ProtoMessage() {}
 
 func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[27]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3064,7 @@ func (x *ConfirmReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmReply.ProtoReflect.Descriptor instead.
 func (*ConfirmReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmReply) GetIndex() uint64 {
@@ -2909,7 +3091,7 @@ type SessionVerdict struct {
 
 func (x *SessionVerdict) Reset() {
 	*x = SessionVerdict{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3103,7 @@ func (x *SessionVerdict) String() string {
 func (*SessionVerdict) ProtoMessage() {}
 
 func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[28]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3116,7 @@ func (x *SessionVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionVerdict.ProtoReflect.Descriptor instead.
 func (*SessionVerdict) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SessionVerdict) GetConfirmation() *Confirmation {
@@ -2963,7 +3145,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3157,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[29]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3170,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeysRequest) GetNonce() []byte {
@@ -3017,7 +3199,7 @@ type KeysReply struct {
 
 func (x *KeysReply) Reset() {
 	*x = KeysReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3211,7 @@ func (x *KeysReply) String() string {
 func (*KeysReply) ProtoMessage() {}
 
 func (x *KeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[30]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3224,7 @@ func (x *KeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysReply.ProtoReflect.Descriptor instead.
 func (*KeysReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeysReply) GetTime() *Signed {
@@ -3076,7 +3258,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3270,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[31]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3283,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LookupRequest) GetDevice() *Device {
@@ -3158,7 +3340,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3352,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[32]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3365,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LookupReply) GetIndex() uint64 {
@@ -3217,7 +3399,7 @@ type ServiceView struct {
 
 func (x *ServiceView) Reset() {
 	*x = ServiceView{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3411,7 @@ func (x *ServiceView) String() string {
 func (*ServiceView) ProtoMessage() {}
 
 func (x *ServiceView) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[33]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3424,7 @@ func (x *ServiceView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceView.ProtoReflect.Descriptor instead.
 func (*ServiceView) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ServiceView) GetServices() []*ServiceEntry {
@@ -3264,7 +3446,7 @@ type ServiceEntry struct {
 
 func (x *ServiceEntry) Reset() {
 	*x = ServiceEntry{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3458,7 @@ func (x *ServiceEntry) String() string {
 func (*ServiceEntry) ProtoMessage() {}
 
 func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[34]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3471,7 @@ func (x *ServiceEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceEntry.ProtoReflect.Descriptor instead.
 func (*ServiceEntry) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ServiceEntry) GetName() string {
@@ -3332,14 +3514,16 @@ type DialRequest struct {
 	// A listener that the ticket must list if it is online.
 	Binding uint64 `protobuf:"fixed64,7,opt,name=binding,proto3" json:"binding,omitempty"`
 	// A controller behind this index answers STALE_REPLICA in place of a denial.
-	MinIndex      uint64 `protobuf:"varint,11,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MinIndex uint64 `protobuf:"varint,11,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// The terminators of the service that the ingress holds.
+	Held          []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DialRequest) Reset() {
 	*x = DialRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3535,7 @@ func (x *DialRequest) String() string {
 func (*DialRequest) ProtoMessage() {}
 
 func (x *DialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[35]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3548,7 @@ func (x *DialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialRequest.ProtoReflect.Descriptor instead.
 func (*DialRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DialRequest) GetDevice() *Device {
@@ -3409,6 +3593,13 @@ func (x *DialRequest) GetMinIndex() uint64 {
 	return 0
 }
 
+func (x *DialRequest) GetHeld() []*HeldTerminator {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 // DialReply has a ticket with a reachable listener. Otherwise the answer is NO_TERMINATOR or NO_PATH.
 type DialReply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -3418,14 +3609,16 @@ type DialReply struct {
 	// The entries that the ticket's listeners use.
 	Routes []*RouteEntry `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	// An encoded Signed Grant, if the token does not list the service.
-	Grant         []byte `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant []byte `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	// As in TicketReply.
+	Verdicts      []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DialReply) Reset() {
 	*x = DialReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3630,7 @@ func (x *DialReply) String() string {
 func (*DialReply) ProtoMessage() {}
 
 func (x *DialReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[36]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3643,7 @@ func (x *DialReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DialReply.ProtoReflect.Descriptor instead.
 func (*DialReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DialReply) GetIndex() uint64 {
@@ -3488,17 +3681,26 @@ func (x *DialReply) GetGrant() []byte {
 	return nil
 }
 
+func (x *DialReply) GetVerdicts() []Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 // TicketRequest prefetches or refreshes at most 256 tickets.
 type TicketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ServiceIds    []uint32               `protobuf:"varint,1,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ServiceIds []uint32               `protobuf:"varint,1,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
+	// The terminators of those services that the ingress holds, at most 16,384.
+	Held          []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TicketRequest) Reset() {
 	*x = TicketRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3712,7 @@ func (x *TicketRequest) String() string {
 func (*TicketRequest) ProtoMessage() {}
 
 func (x *TicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[37]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3725,7 @@ func (x *TicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRequest.ProtoReflect.Descriptor instead.
 func (*TicketRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TicketRequest) GetServiceIds() []uint32 {
@@ -3533,19 +3735,90 @@ func (x *TicketRequest) GetServiceIds() []uint32 {
 	return nil
 }
 
+func (x *TicketRequest) GetHeld() []*HeldTerminator {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldTerminator is a listener and one of its egresses, from an earlier ticket.
+type HeldTerminator struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has no client. Its index is that of the ticket.
+	Access        *Access `protobuf:"bytes,1,opt,name=access,proto3" json:"access,omitempty"`
+	Binding       uint64  `protobuf:"fixed64,2,opt,name=binding,proto3" json:"binding,omitempty"`
+	EgressId      uint32  `protobuf:"varint,3,opt,name=egress_id,json=egressId,proto3" json:"egress_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldTerminator) Reset() {
+	*x = HeldTerminator{}
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldTerminator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldTerminator) ProtoMessage() {}
+
+func (x *HeldTerminator) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldTerminator.ProtoReflect.Descriptor instead.
+func (*HeldTerminator) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *HeldTerminator) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
+func (x *HeldTerminator) GetBinding() uint64 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *HeldTerminator) GetEgressId() uint32 {
+	if x != nil {
+		return x.EgressId
+	}
+	return 0
+}
+
 type TicketReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// One for each service that exists.
-	Tickets       []*Ticket     `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
-	Routes        []*RouteEntry `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Tickets []*Ticket     `protobuf:"bytes,2,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	Routes  []*RouteEntry `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// One for each HeldTerminator of the request.
+	Verdicts      []Verdict `protobuf:"varint,60,rep,packed,name=verdicts,proto3,enum=holdfast.wire.v1.Verdict" json:"verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TicketReply) Reset() {
 	*x = TicketReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3830,7 @@ func (x *TicketReply) String() string {
 func (*TicketReply) ProtoMessage() {}
 
 func (x *TicketReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[38]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3843,7 @@ func (x *TicketReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketReply.ProtoReflect.Descriptor instead.
 func (*TicketReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TicketReply) GetIndex() uint64 {
@@ -3594,6 +3867,13 @@ func (x *TicketReply) GetRoutes() []*RouteEntry {
 	return nil
 }
 
+func (x *TicketReply) GetVerdicts() []Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 // RouteRequest replaces at most 256 entries of the route table. It works at any lease age.
 type RouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3607,7 +3887,7 @@ type RouteRequest struct {
 
 func (x *RouteRequest) Reset() {
 	*x = RouteRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3899,7 @@ func (x *RouteRequest) String() string {
 func (*RouteRequest) ProtoMessage() {}
 
 func (x *RouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[39]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3912,7 @@ func (x *RouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteRequest.ProtoReflect.Descriptor instead.
 func (*RouteRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RouteRequest) GetKeys() []*RouteKey {
@@ -3666,7 +3946,7 @@ type RouteReply struct {
 
 func (x *RouteReply) Reset() {
 	*x = RouteReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3958,7 @@ func (x *RouteReply) String() string {
 func (*RouteReply) ProtoMessage() {}
 
 func (x *RouteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[40]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3971,7 @@ func (x *RouteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteReply.ProtoReflect.Descriptor instead.
 func (*RouteReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RouteReply) GetRoutes() []*RouteEntry {
@@ -3715,7 +3995,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +4007,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[41]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +4020,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PathRequest) GetDevice() *Device {
@@ -3775,7 +4055,7 @@ type PathReply struct {
 
 func (x *PathReply) Reset() {
 	*x = PathReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +4067,7 @@ func (x *PathReply) String() string {
 func (*PathReply) ProtoMessage() {}
 
 func (x *PathReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[42]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +4080,7 @@ func (x *PathReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathReply.ProtoReflect.Descriptor instead.
 func (*PathReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PathReply) GetRoute() *Route {
@@ -3827,7 +4107,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +4119,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[43]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +4132,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Link) GetFrom() uint32 {
@@ -3879,15 +4159,17 @@ type BindRequest struct {
 	HandshakeKey []byte `protobuf:"bytes,5,opt,name=handshake_key,json=handshakeKey,proto3" json:"handshake_key,omitempty"`
 	Proof        []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	// A staff identity needs one while the controller may issue sessions.
-	Token         string `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
-	MinIndex      uint64 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	Token    string `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`
+	MinIndex uint64 `protobuf:"varint,8,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// The listener's target fails its health check, so the listener refuses opens. It stays in tickets, and comes last.
+	IsUnhealthy   bool `protobuf:"varint,60,opt,name=is_unhealthy,json=isUnhealthy,proto3" json:"is_unhealthy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BindRequest) Reset() {
 	*x = BindRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4181,7 @@ func (x *BindRequest) String() string {
 func (*BindRequest) ProtoMessage() {}
 
 func (x *BindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[44]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4194,7 @@ func (x *BindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindRequest.ProtoReflect.Descriptor instead.
 func (*BindRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BindRequest) GetDevice() *Device {
@@ -3971,6 +4253,13 @@ func (x *BindRequest) GetMinIndex() uint64 {
 	return 0
 }
 
+func (x *BindRequest) GetIsUnhealthy() bool {
+	if x != nil {
+		return x.IsUnhealthy
+	}
+	return false
+}
+
 type BindReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
@@ -3989,7 +4278,7 @@ type BindReply struct {
 
 func (x *BindReply) Reset() {
 	*x = BindReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4290,7 @@ func (x *BindReply) String() string {
 func (*BindReply) ProtoMessage() {}
 
 func (x *BindReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[45]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4303,7 @@ func (x *BindReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindReply.ProtoReflect.Descriptor instead.
 func (*BindReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BindReply) GetServiceId() uint32 {
@@ -4089,7 +4378,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4390,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[46]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4403,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Access) GetIdentityId() uint32 {
@@ -4191,7 +4480,7 @@ type CircuitRecord struct {
 
 func (x *CircuitRecord) Reset() {
 	*x = CircuitRecord{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4492,7 @@ func (x *CircuitRecord) String() string {
 func (*CircuitRecord) ProtoMessage() {}
 
 func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[47]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4505,7 @@ func (x *CircuitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitRecord.ProtoReflect.Descriptor instead.
 func (*CircuitRecord) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{47}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CircuitRecord) GetSequence() uint64 {
@@ -4279,7 +4568,7 @@ type EndedCircuit struct {
 
 func (x *EndedCircuit) Reset() {
 	*x = EndedCircuit{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4580,7 @@ func (x *EndedCircuit) String() string {
 func (*EndedCircuit) ProtoMessage() {}
 
 func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[48]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4593,7 @@ func (x *EndedCircuit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCircuit.ProtoReflect.Descriptor instead.
 func (*EndedCircuit) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{48}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EndedCircuit) GetCircuit() *CircuitRecord {
@@ -4369,7 +4658,7 @@ type CircuitReport struct {
 
 func (x *CircuitReport) Reset() {
 	*x = CircuitReport{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4670,7 @@ func (x *CircuitReport) String() string {
 func (*CircuitReport) ProtoMessage() {}
 
 func (x *CircuitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[49]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4683,7 @@ func (x *CircuitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReport.ProtoReflect.Descriptor instead.
 func (*CircuitReport) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{49}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CircuitReport) GetEpoch() uint64 {
@@ -4443,7 +4732,7 @@ type CircuitReply struct {
 
 func (x *CircuitReply) Reset() {
 	*x = CircuitReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4744,7 @@ func (x *CircuitReply) String() string {
 func (*CircuitReply) ProtoMessage() {}
 
 func (x *CircuitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[50]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4757,7 @@ func (x *CircuitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CircuitReply.ProtoReflect.Descriptor instead.
 func (*CircuitReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{50}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CircuitReply) GetIsDigestWrong() bool {
@@ -4500,7 +4789,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4801,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[51]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4814,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{51}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Revoke) GetIndex() uint64 {
@@ -4568,7 +4857,7 @@ type RevalidateRequest struct {
 
 func (x *RevalidateRequest) Reset() {
 	*x = RevalidateRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4869,7 @@ func (x *RevalidateRequest) String() string {
 func (*RevalidateRequest) ProtoMessage() {}
 
 func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[52]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4882,7 @@ func (x *RevalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateRequest.ProtoReflect.Descriptor instead.
 func (*RevalidateRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{52}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevalidateRequest) GetAccesses() []*Access {
@@ -4628,7 +4917,7 @@ type RevalidateReply struct {
 
 func (x *RevalidateReply) Reset() {
 	*x = RevalidateReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4929,7 @@ func (x *RevalidateReply) String() string {
 func (*RevalidateReply) ProtoMessage() {}
 
 func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[53]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4653,7 +4942,7 @@ func (x *RevalidateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevalidateReply.ProtoReflect.Descriptor instead.
 func (*RevalidateReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{53}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevalidateReply) GetIndex() uint64 {
@@ -4704,7 +4993,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +5005,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[54]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +5018,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{54}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RenewRequest) GetDevice() *Device {
@@ -4757,7 +5046,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +5058,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_control_proto_msgTypes[55]
+	mi := &file_holdfast_wire_v1_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4782,7 +5071,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{55}
+	return file_holdfast_wire_v1_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RenewReply) GetChain() [][]byte {
@@ -4867,7 +5156,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vcpu_percent\x18\x03 \x01(\rR\n" +
 	"cpuPercent\x12$\n" +
 	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xb6\x05\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xd9\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -4887,8 +5176,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
 	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12*\n" +
-	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04loadJ\x04\b\n" +
-	"\x10\v\"\xe5\x03\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04load\x12!\n" +
+	"\fheard_digest\x18< \x01(\x06R\vheardDigestJ\x04\b\n" +
+	"\x10\v\"\x99\x04\n" +
 	"\aChanges\x12)\n" +
 	"\x10revocation_index\x18\x01 \x01(\x04R\x0frevocationIndex\x12\x1e\n" +
 	"\n" +
@@ -4906,21 +5196,31 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"lost_links\x18\t \x03(\v2\x16.holdfast.wire.v1.LinkR\tlostLinks\x12\"\n" +
 	"\rhas_new_links\x18\n" +
 	" \x01(\bR\vhasNewLinks\x120\n" +
-	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\":\n" +
+	"\x04lost\x18\v \x01(\v2\x1c.holdfast.wire.v1.IndexRangeR\x04lost\x122\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"\x8f\x01\n" +
+	"\x06Denial\x12\x1f\n" +
+	"\videntity_id\x18\x01 \x01(\rR\n" +
+	"identityId\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x02 \x01(\rR\tserviceId\x12\x1b\n" +
+	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12(\n" +
+	"\x10valid_key_prefix\x18\x04 \x01(\x06R\x0evalidKeyPrefix\":\n" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"W\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"t\n" +
 	"\rServiceChange\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12'\n" +
-	"\x0fpresence_digest\x18\x02 \x01(\x06R\x0epresenceDigest\"R\n" +
+	"\x0fpresence_digest\x18\x02 \x01(\x06R\x0epresenceDigest\x12\x1b\n" +
+	"\tlive_tags\x18< \x03(\x06R\bliveTags\"R\n" +
 	"\x11RouterIncarnation\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"Y\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x8d\x01\n" +
 	"\tBlockList\x126\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.RelayedBlockR\x06blocks\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"R\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x122\n" +
+	"\adenials\x18< \x03(\v2\x18.holdfast.wire.v1.DenialR\adenials\"R\n" +
 	"\fRelayedBlock\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12!\n" +
@@ -4976,7 +5276,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x10peer_incarnation\x18\x04 \x01(\x06R\x0fpeerIncarnation\"b\n" +
 	"\x0ePresenceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x12<\n" +
-	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xac\x02\n" +
+	"\vterminators\x18\x02 \x03(\v2\x1a.holdfast.wire.v1.PresenceR\vterminators\"\xcf\x02\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x17\n" +
@@ -4990,7 +5290,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rterminator_id\x18\t \x01(\rR\fterminatorId\x12\x1f\n" +
 	"\vis_draining\x18\n" +
 	" \x01(\bR\n" +
-	"isDraining\"[\n" +
+	"isDraining\x12!\n" +
+	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\"[\n" +
 	"\fDeviceReport\x12\x12\n" +
 	"\x04full\x18\x01 \x01(\bR\x04full\x127\n" +
 	"\adevices\x18\x02 \x03(\v2\x1d.holdfast.wire.v1.DeviceStateR\adevices\"\xa8\x02\n" +
@@ -5021,7 +5322,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x05nonce\x18\x06 \x01(\fR\x05nonce\x12 \n" +
 	"\fkey_set_hash\x18\a \x01(\fR\n" +
 	"keySetHash\x12\x1b\n" +
-	"\tmin_index\x18\b \x01(\x04R\bminIndex\"\xa9\x03\n" +
+	"\tmin_index\x18\b \x01(\x04R\bminIndex\"\xc1\x03\n" +
 	"\n" +
 	"LoginReply\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1f\n" +
@@ -5036,7 +5337,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x0frenew_before_ms\x18\b \x01(\x03R\rrenewBeforeMs\x12:\n" +
 	"\akey_set\x18\t \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\x12B\n" +
 	"\fconfirmation\x18\n" +
-	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\"\xd4\x01\n" +
+	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12\x16\n" +
+	"\x06grants\x18< \x03(\fR\x06grants\"\xd4\x01\n" +
 	"\fConfirmation\x12*\n" +
 	"\x11session_expiry_ms\x18\x01 \x01(\x03R\x0fsessionExpiryMs\x12\x1b\n" +
 	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12\x1f\n" +
@@ -5082,7 +5384,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"attributes\x18\x02 \x03(\tR\n" +
 	"attributes\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xd7\x01\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\x8d\x02\n" +
 	"\vDialRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -5090,20 +5392,28 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"service_id\x18\x04 \x01(\rR\tserviceId\x12\x18\n" +
 	"\abinding\x18\a \x01(\x06R\abinding\x12\x1b\n" +
-	"\tmin_index\x18\v \x01(\x04R\bminIndexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xe9\x01\n" +
+	"\tmin_index\x18\v \x01(\x04R\bminIndex\x124\n" +
+	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04heldJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xa0\x02\n" +
 	"\tDialReply\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12B\n" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x120\n" +
 	"\x06ticket\x18\x04 \x01(\v2\x18.holdfast.wire.v1.TicketR\x06ticket\x124\n" +
 	"\x06routes\x18\x05 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x12\x14\n" +
-	"\x05grant\x18\x06 \x01(\fR\x05grantJ\x04\b\x01\x10\x02\"0\n" +
+	"\x05grant\x18\x06 \x01(\fR\x05grant\x125\n" +
+	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdictsJ\x04\b\x01\x10\x02\"f\n" +
 	"\rTicketRequest\x12\x1f\n" +
 	"\vservice_ids\x18\x01 \x03(\rR\n" +
-	"serviceIds\"\x8d\x01\n" +
+	"serviceIds\x124\n" +
+	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\"y\n" +
+	"\x0eHeldTerminator\x120\n" +
+	"\x06access\x18\x01 \x01(\v2\x18.holdfast.wire.v1.AccessR\x06access\x12\x18\n" +
+	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1b\n" +
+	"\tegress_id\x18\x03 \x01(\rR\begressId\"\xc4\x01\n" +
 	"\vTicketReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\atickets\x18\x02 \x03(\v2\x18.holdfast.wire.v1.TicketR\atickets\x124\n" +
-	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\"\x9c\x01\n" +
+	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x125\n" +
+	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\"\x9c\x01\n" +
 	"\fRouteRequest\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.holdfast.wire.v1.RouteKeyR\x04keys\x127\n" +
 	"\vavoid_links\x18\x02 \x03(\v2\x16.holdfast.wire.v1.LinkR\n" +
@@ -5122,7 +5432,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"*\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xfd\x01\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xa0\x02\n" +
 	"\vBindRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1a\n" +
@@ -5131,7 +5441,8 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\rhandshake_key\x18\x05 \x01(\fR\fhandshakeKey\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x14\n" +
 	"\x05token\x18\a \x01(\tR\x05token\x12\x1b\n" +
-	"\tmin_index\x18\b \x01(\x04R\bminIndex\"\xe9\x01\n" +
+	"\tmin_index\x18\b \x01(\x04R\bminIndex\x12!\n" +
+	"\fis_unhealthy\x18< \x01(\bR\visUnhealthy\"\xe9\x01\n" +
 	"\tBindReply\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
@@ -5203,7 +5514,12 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\fR\x05rootsBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x05roots\x18\x02 \x03(\fR\x05roots*f\n" +
+	"\aVerdict\x12\x17\n" +
+	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fVERDICT_UNKNOWN\x10\x01\x12\x12\n" +
+	"\x0eVERDICT_DENIED\x10\x02\x12\x19\n" +
+	"\x15VERDICT_ROUTER_DENIED\x10\x03BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_control_proto_rawDescOnce sync.Once
@@ -5217,175 +5533,186 @@ func file_holdfast_wire_v1_control_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_control_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_holdfast_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_holdfast_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_holdfast_wire_v1_control_proto_goTypes = []any{
-	(*RouterMessage)(nil),     // 0: holdfast.wire.v1.RouterMessage
-	(*ControllerMessage)(nil), // 1: holdfast.wire.v1.ControllerMessage
-	(*Hello)(nil),             // 2: holdfast.wire.v1.Hello
-	(*Heartbeat)(nil),         // 3: holdfast.wire.v1.Heartbeat
-	(*Status)(nil),            // 4: holdfast.wire.v1.Status
-	(*Changes)(nil),           // 5: holdfast.wire.v1.Changes
-	(*IndexRange)(nil),        // 6: holdfast.wire.v1.IndexRange
-	(*ServiceChange)(nil),     // 7: holdfast.wire.v1.ServiceChange
-	(*RouterIncarnation)(nil), // 8: holdfast.wire.v1.RouterIncarnation
-	(*BlockList)(nil),         // 9: holdfast.wire.v1.BlockList
-	(*RelayedBlock)(nil),      // 10: holdfast.wire.v1.RelayedBlock
-	(*RouterConfig)(nil),      // 11: holdfast.wire.v1.RouterConfig
-	(*ControllerInfo)(nil),    // 12: holdfast.wire.v1.ControllerInfo
-	(*LinkPeer)(nil),          // 13: holdfast.wire.v1.LinkPeer
-	(*HostedTerminator)(nil),  // 14: holdfast.wire.v1.HostedTerminator
-	(*LinkReport)(nil),        // 15: holdfast.wire.v1.LinkReport
-	(*LinkState)(nil),         // 16: holdfast.wire.v1.LinkState
-	(*PresenceReport)(nil),    // 17: holdfast.wire.v1.PresenceReport
-	(*Presence)(nil),          // 18: holdfast.wire.v1.Presence
-	(*DeviceReport)(nil),      // 19: holdfast.wire.v1.DeviceReport
-	(*DeviceState)(nil),       // 20: holdfast.wire.v1.DeviceState
-	(*Device)(nil),            // 21: holdfast.wire.v1.Device
-	(*LoginRequest)(nil),      // 22: holdfast.wire.v1.LoginRequest
-	(*LoginReply)(nil),        // 23: holdfast.wire.v1.LoginReply
-	(*Confirmation)(nil),      // 24: holdfast.wire.v1.Confirmation
-	(*ConfirmRequest)(nil),    // 25: holdfast.wire.v1.ConfirmRequest
-	(*SessionCheck)(nil),      // 26: holdfast.wire.v1.SessionCheck
-	(*ConfirmReply)(nil),      // 27: holdfast.wire.v1.ConfirmReply
-	(*SessionVerdict)(nil),    // 28: holdfast.wire.v1.SessionVerdict
-	(*KeysRequest)(nil),       // 29: holdfast.wire.v1.KeysRequest
-	(*KeysReply)(nil),         // 30: holdfast.wire.v1.KeysReply
-	(*LookupRequest)(nil),     // 31: holdfast.wire.v1.LookupRequest
-	(*LookupReply)(nil),       // 32: holdfast.wire.v1.LookupReply
-	(*ServiceView)(nil),       // 33: holdfast.wire.v1.ServiceView
-	(*ServiceEntry)(nil),      // 34: holdfast.wire.v1.ServiceEntry
-	(*DialRequest)(nil),       // 35: holdfast.wire.v1.DialRequest
-	(*DialReply)(nil),         // 36: holdfast.wire.v1.DialReply
-	(*TicketRequest)(nil),     // 37: holdfast.wire.v1.TicketRequest
-	(*TicketReply)(nil),       // 38: holdfast.wire.v1.TicketReply
-	(*RouteRequest)(nil),      // 39: holdfast.wire.v1.RouteRequest
-	(*RouteReply)(nil),        // 40: holdfast.wire.v1.RouteReply
-	(*PathRequest)(nil),       // 41: holdfast.wire.v1.PathRequest
-	(*PathReply)(nil),         // 42: holdfast.wire.v1.PathReply
-	(*Link)(nil),              // 43: holdfast.wire.v1.Link
-	(*BindRequest)(nil),       // 44: holdfast.wire.v1.BindRequest
-	(*BindReply)(nil),         // 45: holdfast.wire.v1.BindReply
-	(*Access)(nil),            // 46: holdfast.wire.v1.Access
-	(*CircuitRecord)(nil),     // 47: holdfast.wire.v1.CircuitRecord
-	(*EndedCircuit)(nil),      // 48: holdfast.wire.v1.EndedCircuit
-	(*CircuitReport)(nil),     // 49: holdfast.wire.v1.CircuitReport
-	(*CircuitReply)(nil),      // 50: holdfast.wire.v1.CircuitReply
-	(*Revoke)(nil),            // 51: holdfast.wire.v1.Revoke
-	(*RevalidateRequest)(nil), // 52: holdfast.wire.v1.RevalidateRequest
-	(*RevalidateReply)(nil),   // 53: holdfast.wire.v1.RevalidateReply
-	(*RenewRequest)(nil),      // 54: holdfast.wire.v1.RenewRequest
-	(*RenewReply)(nil),        // 55: holdfast.wire.v1.RenewReply
-	nil,                       // 56: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	(*WitnessReport)(nil),     // 57: holdfast.wire.v1.WitnessReport
-	(*v1.Error)(nil),          // 58: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 59: holdfast.wire.v1.WitnessRequest
-	(*Beacon)(nil),            // 60: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 61: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 62: holdfast.wire.v1.ClusterEpoch
-	(*Load)(nil),              // 63: holdfast.wire.v1.Load
-	(*CertifiedKeySet)(nil),   // 64: holdfast.wire.v1.CertifiedKeySet
-	(*Signed)(nil),            // 65: holdfast.wire.v1.Signed
-	(*Ticket)(nil),            // 66: holdfast.wire.v1.Ticket
-	(*RouteEntry)(nil),        // 67: holdfast.wire.v1.RouteEntry
-	(*RouteKey)(nil),          // 68: holdfast.wire.v1.RouteKey
-	(*Route)(nil),             // 69: holdfast.wire.v1.Route
-	(v1.ErrorCode)(0),         // 70: holdfast.v1.ErrorCode
+	(Verdict)(0),              // 0: holdfast.wire.v1.Verdict
+	(*RouterMessage)(nil),     // 1: holdfast.wire.v1.RouterMessage
+	(*ControllerMessage)(nil), // 2: holdfast.wire.v1.ControllerMessage
+	(*Hello)(nil),             // 3: holdfast.wire.v1.Hello
+	(*Heartbeat)(nil),         // 4: holdfast.wire.v1.Heartbeat
+	(*Status)(nil),            // 5: holdfast.wire.v1.Status
+	(*Changes)(nil),           // 6: holdfast.wire.v1.Changes
+	(*Denial)(nil),            // 7: holdfast.wire.v1.Denial
+	(*IndexRange)(nil),        // 8: holdfast.wire.v1.IndexRange
+	(*ServiceChange)(nil),     // 9: holdfast.wire.v1.ServiceChange
+	(*RouterIncarnation)(nil), // 10: holdfast.wire.v1.RouterIncarnation
+	(*BlockList)(nil),         // 11: holdfast.wire.v1.BlockList
+	(*RelayedBlock)(nil),      // 12: holdfast.wire.v1.RelayedBlock
+	(*RouterConfig)(nil),      // 13: holdfast.wire.v1.RouterConfig
+	(*ControllerInfo)(nil),    // 14: holdfast.wire.v1.ControllerInfo
+	(*LinkPeer)(nil),          // 15: holdfast.wire.v1.LinkPeer
+	(*HostedTerminator)(nil),  // 16: holdfast.wire.v1.HostedTerminator
+	(*LinkReport)(nil),        // 17: holdfast.wire.v1.LinkReport
+	(*LinkState)(nil),         // 18: holdfast.wire.v1.LinkState
+	(*PresenceReport)(nil),    // 19: holdfast.wire.v1.PresenceReport
+	(*Presence)(nil),          // 20: holdfast.wire.v1.Presence
+	(*DeviceReport)(nil),      // 21: holdfast.wire.v1.DeviceReport
+	(*DeviceState)(nil),       // 22: holdfast.wire.v1.DeviceState
+	(*Device)(nil),            // 23: holdfast.wire.v1.Device
+	(*LoginRequest)(nil),      // 24: holdfast.wire.v1.LoginRequest
+	(*LoginReply)(nil),        // 25: holdfast.wire.v1.LoginReply
+	(*Confirmation)(nil),      // 26: holdfast.wire.v1.Confirmation
+	(*ConfirmRequest)(nil),    // 27: holdfast.wire.v1.ConfirmRequest
+	(*SessionCheck)(nil),      // 28: holdfast.wire.v1.SessionCheck
+	(*ConfirmReply)(nil),      // 29: holdfast.wire.v1.ConfirmReply
+	(*SessionVerdict)(nil),    // 30: holdfast.wire.v1.SessionVerdict
+	(*KeysRequest)(nil),       // 31: holdfast.wire.v1.KeysRequest
+	(*KeysReply)(nil),         // 32: holdfast.wire.v1.KeysReply
+	(*LookupRequest)(nil),     // 33: holdfast.wire.v1.LookupRequest
+	(*LookupReply)(nil),       // 34: holdfast.wire.v1.LookupReply
+	(*ServiceView)(nil),       // 35: holdfast.wire.v1.ServiceView
+	(*ServiceEntry)(nil),      // 36: holdfast.wire.v1.ServiceEntry
+	(*DialRequest)(nil),       // 37: holdfast.wire.v1.DialRequest
+	(*DialReply)(nil),         // 38: holdfast.wire.v1.DialReply
+	(*TicketRequest)(nil),     // 39: holdfast.wire.v1.TicketRequest
+	(*HeldTerminator)(nil),    // 40: holdfast.wire.v1.HeldTerminator
+	(*TicketReply)(nil),       // 41: holdfast.wire.v1.TicketReply
+	(*RouteRequest)(nil),      // 42: holdfast.wire.v1.RouteRequest
+	(*RouteReply)(nil),        // 43: holdfast.wire.v1.RouteReply
+	(*PathRequest)(nil),       // 44: holdfast.wire.v1.PathRequest
+	(*PathReply)(nil),         // 45: holdfast.wire.v1.PathReply
+	(*Link)(nil),              // 46: holdfast.wire.v1.Link
+	(*BindRequest)(nil),       // 47: holdfast.wire.v1.BindRequest
+	(*BindReply)(nil),         // 48: holdfast.wire.v1.BindReply
+	(*Access)(nil),            // 49: holdfast.wire.v1.Access
+	(*CircuitRecord)(nil),     // 50: holdfast.wire.v1.CircuitRecord
+	(*EndedCircuit)(nil),      // 51: holdfast.wire.v1.EndedCircuit
+	(*CircuitReport)(nil),     // 52: holdfast.wire.v1.CircuitReport
+	(*CircuitReply)(nil),      // 53: holdfast.wire.v1.CircuitReply
+	(*Revoke)(nil),            // 54: holdfast.wire.v1.Revoke
+	(*RevalidateRequest)(nil), // 55: holdfast.wire.v1.RevalidateRequest
+	(*RevalidateReply)(nil),   // 56: holdfast.wire.v1.RevalidateReply
+	(*RenewRequest)(nil),      // 57: holdfast.wire.v1.RenewRequest
+	(*RenewReply)(nil),        // 58: holdfast.wire.v1.RenewReply
+	nil,                       // 59: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	(*WitnessReport)(nil),     // 60: holdfast.wire.v1.WitnessReport
+	(*v1.Error)(nil),          // 61: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 62: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 63: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 64: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 65: holdfast.wire.v1.ClusterEpoch
+	(*Load)(nil),              // 66: holdfast.wire.v1.Load
+	(*CertifiedKeySet)(nil),   // 67: holdfast.wire.v1.CertifiedKeySet
+	(*Signed)(nil),            // 68: holdfast.wire.v1.Signed
+	(*Ticket)(nil),            // 69: holdfast.wire.v1.Ticket
+	(*RouteEntry)(nil),        // 70: holdfast.wire.v1.RouteEntry
+	(*RouteKey)(nil),          // 71: holdfast.wire.v1.RouteKey
+	(*Route)(nil),             // 72: holdfast.wire.v1.Route
+	(v1.ErrorCode)(0),         // 73: holdfast.v1.ErrorCode
 }
 var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
-	2,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
-	3,  // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
-	15, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
-	17, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
-	22, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	31, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	35, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
-	44, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	52, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
-	54, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	57, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
-	37, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
-	39, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
-	49, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
-	25, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
-	29, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	41, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	19, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
-	9,  // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	58, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	4,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	11, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	51, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	23, // 23: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	32, // 24: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	36, // 25: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	45, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	53, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	55, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	59, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	38, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	40, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	50, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	27, // 33: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	30, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	42, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	9,  // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	57, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	60, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	61, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	62, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	5,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	63, // 42: holdfast.wire.v1.Status.load:type_name -> holdfast.wire.v1.Load
-	7,  // 43: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
-	8,  // 44: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	43, // 45: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
-	6,  // 46: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
-	10, // 47: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
-	12, // 48: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
-	13, // 49: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
-	14, // 50: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
-	16, // 51: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
-	18, // 52: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
-	20, // 53: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
-	21, // 54: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	60, // 55: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
-	32, // 56: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
-	64, // 57: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	24, // 58: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	26, // 59: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
-	21, // 60: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
-	28, // 61: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
-	24, // 62: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	58, // 63: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
-	65, // 64: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
-	64, // 65: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
-	21, // 66: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
-	34, // 67: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
-	21, // 68: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
-	24, // 69: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	66, // 70: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
-	67, // 71: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	66, // 72: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
-	67, // 73: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	68, // 74: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	43, // 75: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	67, // 76: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	21, // 77: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	69, // 78: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	21, // 79: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	46, // 80: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	47, // 81: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	70, // 82: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	47, // 83: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	48, // 84: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	51, // 85: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	46, // 86: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	56, // 87: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	21, // 88: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	3,  // 0: holdfast.wire.v1.RouterMessage.hello:type_name -> holdfast.wire.v1.Hello
+	4,  // 1: holdfast.wire.v1.RouterMessage.heartbeat:type_name -> holdfast.wire.v1.Heartbeat
+	17, // 2: holdfast.wire.v1.RouterMessage.links:type_name -> holdfast.wire.v1.LinkReport
+	19, // 3: holdfast.wire.v1.RouterMessage.presence:type_name -> holdfast.wire.v1.PresenceReport
+	24, // 4: holdfast.wire.v1.RouterMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	33, // 5: holdfast.wire.v1.RouterMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	37, // 6: holdfast.wire.v1.RouterMessage.dial:type_name -> holdfast.wire.v1.DialRequest
+	47, // 7: holdfast.wire.v1.RouterMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	55, // 8: holdfast.wire.v1.RouterMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateRequest
+	57, // 9: holdfast.wire.v1.RouterMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	60, // 10: holdfast.wire.v1.RouterMessage.witness:type_name -> holdfast.wire.v1.WitnessReport
+	39, // 11: holdfast.wire.v1.RouterMessage.tickets:type_name -> holdfast.wire.v1.TicketRequest
+	42, // 12: holdfast.wire.v1.RouterMessage.routes:type_name -> holdfast.wire.v1.RouteRequest
+	52, // 13: holdfast.wire.v1.RouterMessage.circuits:type_name -> holdfast.wire.v1.CircuitReport
+	27, // 14: holdfast.wire.v1.RouterMessage.confirm:type_name -> holdfast.wire.v1.ConfirmRequest
+	31, // 15: holdfast.wire.v1.RouterMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	44, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	21, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
+	11, // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	61, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	5,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	13, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	54, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	25, // 23: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	34, // 24: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	38, // 25: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	48, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	56, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	58, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	62, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	41, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	43, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	53, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	29, // 33: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	32, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	45, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	11, // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	60, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	63, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	64, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	65, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	6,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
+	66, // 42: holdfast.wire.v1.Status.load:type_name -> holdfast.wire.v1.Load
+	9,  // 43: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
+	10, // 44: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	46, // 45: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
+	8,  // 46: holdfast.wire.v1.Changes.lost:type_name -> holdfast.wire.v1.IndexRange
+	7,  // 47: holdfast.wire.v1.Changes.denials:type_name -> holdfast.wire.v1.Denial
+	12, // 48: holdfast.wire.v1.BlockList.blocks:type_name -> holdfast.wire.v1.RelayedBlock
+	7,  // 49: holdfast.wire.v1.BlockList.denials:type_name -> holdfast.wire.v1.Denial
+	14, // 50: holdfast.wire.v1.RouterConfig.controllers:type_name -> holdfast.wire.v1.ControllerInfo
+	15, // 51: holdfast.wire.v1.RouterConfig.peers:type_name -> holdfast.wire.v1.LinkPeer
+	16, // 52: holdfast.wire.v1.RouterConfig.hosted:type_name -> holdfast.wire.v1.HostedTerminator
+	18, // 53: holdfast.wire.v1.LinkReport.links:type_name -> holdfast.wire.v1.LinkState
+	20, // 54: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
+	22, // 55: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
+	23, // 56: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
+	63, // 57: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	34, // 58: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
+	67, // 59: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	26, // 60: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	28, // 61: holdfast.wire.v1.ConfirmRequest.sessions:type_name -> holdfast.wire.v1.SessionCheck
+	23, // 62: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
+	30, // 63: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
+	26, // 64: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	61, // 65: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	68, // 66: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
+	67, // 67: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
+	23, // 68: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device
+	36, // 69: holdfast.wire.v1.ServiceView.services:type_name -> holdfast.wire.v1.ServiceEntry
+	23, // 70: holdfast.wire.v1.DialRequest.device:type_name -> holdfast.wire.v1.Device
+	40, // 71: holdfast.wire.v1.DialRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	26, // 72: holdfast.wire.v1.DialReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
+	69, // 73: holdfast.wire.v1.DialReply.ticket:type_name -> holdfast.wire.v1.Ticket
+	70, // 74: holdfast.wire.v1.DialReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 75: holdfast.wire.v1.DialReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	40, // 76: holdfast.wire.v1.TicketRequest.held:type_name -> holdfast.wire.v1.HeldTerminator
+	49, // 77: holdfast.wire.v1.HeldTerminator.access:type_name -> holdfast.wire.v1.Access
+	69, // 78: holdfast.wire.v1.TicketReply.tickets:type_name -> holdfast.wire.v1.Ticket
+	70, // 79: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	0,  // 80: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
+	71, // 81: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
+	46, // 82: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
+	70, // 83: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	23, // 84: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	72, // 85: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	23, // 86: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	49, // 87: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	50, // 88: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	73, // 89: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	50, // 90: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	51, // 91: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	54, // 92: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	49, // 93: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	59, // 94: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	23, // 95: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }
@@ -5442,13 +5769,14 @@ func file_holdfast_wire_v1_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_control_proto_rawDesc), len(file_holdfast_wire_v1_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   57,
+			NumEnums:      1,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_holdfast_wire_v1_control_proto_goTypes,
 		DependencyIndexes: file_holdfast_wire_v1_control_proto_depIdxs,
+		EnumInfos:         file_holdfast_wire_v1_control_proto_enumTypes,
 		MessageInfos:      file_holdfast_wire_v1_control_proto_msgTypes,
 	}.Build()
 	File_holdfast_wire_v1_control_proto = out.File

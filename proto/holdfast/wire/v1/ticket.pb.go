@@ -108,8 +108,10 @@ type ListenerStatement struct {
 	Index    uint64 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// token.HashDestinations of the service's addresses and ports. Empty if it has neither.
 	DestinationsHash []byte `protobuf:"bytes,9,opt,name=destinations_hash,json=destinationsHash,proto3" json:"destinations_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When the issuer last proved that its state was current, or 0.
+	CurrentAtMs   int64 `protobuf:"varint,60,opt,name=current_at_ms,json=currentAtMs,proto3" json:"current_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListenerStatement) Reset() {
@@ -203,6 +205,13 @@ func (x *ListenerStatement) GetDestinationsHash() []byte {
 		return x.DestinationsHash
 	}
 	return nil
+}
+
+func (x *ListenerStatement) GetCurrentAtMs() int64 {
+	if x != nil {
+		return x.CurrentAtMs
+	}
+	return 0
 }
 
 // ServiceStatement, when Signed, holds what the service's hosts enforce. The greatest index wins.
@@ -344,16 +353,18 @@ func (x *AttributeStatement) GetAttributes() []string {
 	return nil
 }
 
-// Grant, when Signed, lets an identity dial one service that its token does not list.
+// Grant, when Signed, lets an identity dial services that its token does not list.
 type Grant struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	IdentityId uint32                 `protobuf:"varint,1,opt,name=identity_id,json=identityId,proto3" json:"identity_id,omitempty"`
 	PublicKey  []byte                 `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	ServiceId  uint32                 `protobuf:"varint,3,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// The token's expiry or the issuer's 20-minute mark, whichever is first.
-	ExpiryMs      int64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiryMs int64 `protobuf:"varint,4,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// Further services, ascending, each as its difference from the one before.
+	ServiceIdDeltas []uint32 `protobuf:"varint,60,rep,packed,name=service_id_deltas,json=serviceIdDeltas,proto3" json:"service_id_deltas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -412,6 +423,13 @@ func (x *Grant) GetExpiryMs() int64 {
 		return x.ExpiryMs
 	}
 	return 0
+}
+
+func (x *Grant) GetServiceIdDeltas() []uint32 {
+	if x != nil {
+		return x.ServiceIdDeltas
+	}
+	return nil
 }
 
 // KeySet lists the committed signing keys.
@@ -876,7 +894,11 @@ type TicketEgress struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RouterId uint32                 `protobuf:"varint,1,opt,name=router_id,json=routerId,proto3" json:"router_id,omitempty"`
 	// A token.Pass, sealed for this router.
-	Pass          []byte `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass []byte `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	// Identifies the terminator and its priority, whether or not its router is live. Equal at all controllers.
+	Tag uint64 `protobuf:"fixed64,60,opt,name=tag,proto3" json:"tag,omitempty"`
+	// The controller does not hear the router, so the terminator may be gone.
+	IsUnheard     bool `protobuf:"varint,61,opt,name=is_unheard,json=isUnheard,proto3" json:"is_unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +945,20 @@ func (x *TicketEgress) GetPass() []byte {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *TicketEgress) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *TicketEgress) GetIsUnheard() bool {
+	if x != nil {
+		return x.IsUnheard
+	}
+	return false
 }
 
 // RouteKey names a listener's egresses. first is less than second, or second is 0.
@@ -1112,7 +1148,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12#\n" +
 	"\rcontroller_id\x18\x02 \x01(\rR\fcontrollerId\x12\x15\n" +
 	"\x06key_id\x18\x03 \x01(\rR\x05keyId\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xaa\x02\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xce\x02\n" +
 	"\x11ListenerStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12!\n" +
@@ -1123,7 +1159,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\rhandshake_key\x18\x06 \x01(\fR\fhandshakeKey\x12\x1b\n" +
 	"\texpiry_ms\x18\a \x01(\x03R\bexpiryMs\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12+\n" +
-	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\"\x98\x01\n" +
+	"\x11destinations_hash\x18\t \x01(\fR\x10destinationsHash\x12\"\n" +
+	"\rcurrent_at_ms\x18< \x01(\x03R\vcurrentAtMs\"\x98\x01\n" +
 	"\x10ServiceStatement\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x14\n" +
@@ -1137,7 +1174,7 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x03 \x03(\tR\n" +
-	"attributes\"\x83\x01\n" +
+	"attributes\"\xaf\x01\n" +
 	"\x05Grant\x12\x1f\n" +
 	"\videntity_id\x18\x01 \x01(\rR\n" +
 	"identityId\x12\x1d\n" +
@@ -1145,7 +1182,8 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x03 \x01(\rR\tserviceId\x12\x1b\n" +
-	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\"V\n" +
+	"\texpiry_ms\x18\x04 \x01(\x03R\bexpiryMs\x12*\n" +
+	"\x11service_id_deltas\x18< \x03(\rR\x0fserviceIdDeltas\"V\n" +
 	"\x06KeySet\x126\n" +
 	"\x04keys\x18\x01 \x03(\v2\".holdfast.wire.v1.PublicSigningKeyR\x04keys\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"m\n" +
@@ -1184,10 +1222,13 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"\rterminator_id\x18\a \x01(\rR\fterminatorId\x12&\n" +
 	"\x0fhost_key_prefix\x18\b \x01(\x06R\rhostKeyPrefix\x12\x1f\n" +
 	"\vis_retained\x18\x14 \x01(\bR\n" +
-	"isRetained\"?\n" +
+	"isRetained\"p\n" +
 	"\fTicketEgress\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12\x12\n" +
-	"\x04pass\x18\x02 \x01(\fR\x04pass\"8\n" +
+	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x10\n" +
+	"\x03tag\x18< \x01(\x06R\x03tag\x12\x1d\n" +
+	"\n" +
+	"is_unheard\x18= \x01(\bR\tisUnheard\"8\n" +
 	"\bRouteKey\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x16\n" +
 	"\x06second\x18\x02 \x01(\rR\x06second\"k\n" +

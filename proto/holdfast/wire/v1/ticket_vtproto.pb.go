@@ -60,6 +60,7 @@ func (m *ListenerStatement) CloneVT() *ListenerStatement {
 	r.Binding = m.Binding
 	r.ExpiryMs = m.ExpiryMs
 	r.Index = m.Index
+	r.CurrentAtMs = m.CurrentAtMs
 	if rhs := m.HandshakeKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -145,6 +146,11 @@ func (m *Grant) CloneVT() *Grant {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.PublicKey = tmpBytes
+	}
+	if rhs := m.ServiceIdDeltas; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ServiceIdDeltas = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -341,6 +347,8 @@ func (m *TicketEgress) CloneVT() *TicketEgress {
 	}
 	r := new(TicketEgress)
 	r.RouterId = m.RouterId
+	r.Tag = m.Tag
+	r.IsUnheard = m.IsUnheard
 	if rhs := m.Pass; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -484,6 +492,9 @@ func (this *ListenerStatement) EqualVT(that *ListenerStatement) bool {
 	if string(this.DestinationsHash) != string(that.DestinationsHash) {
 		return false
 	}
+	if this.CurrentAtMs != that.CurrentAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -585,6 +596,15 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	}
 	if this.ExpiryMs != that.ExpiryMs {
 		return false
+	}
+	if len(this.ServiceIdDeltas) != len(that.ServiceIdDeltas) {
+		return false
+	}
+	for i, vx := range this.ServiceIdDeltas {
+		vy := that.ServiceIdDeltas[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -836,6 +856,12 @@ func (this *TicketEgress) EqualVT(that *TicketEgress) bool {
 	if string(this.Pass) != string(that.Pass) {
 		return false
 	}
+	if this.Tag != that.Tag {
+		return false
+	}
+	if this.IsUnheard != that.IsUnheard {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1024,6 +1050,13 @@ func (m *ListenerStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CurrentAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentAtMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.DestinationsHash) > 0 {
 		i -= len(m.DestinationsHash)
@@ -1227,6 +1260,28 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServiceIdDeltas) > 0 {
+		var pksize2 int
+		for _, num := range m.ServiceIdDeltas {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ServiceIdDeltas {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.ExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryMs))
@@ -1684,6 +1739,26 @@ func (m *TicketEgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnheard {
+		i--
+		if m.IsUnheard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Tag != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Tag))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
+	}
 	if len(m.Pass) > 0 {
 		i -= len(m.Pass)
 		copy(dAtA[i:], m.Pass)
@@ -1932,6 +2007,9 @@ func (m *ListenerStatement) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CurrentAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CurrentAtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2007,6 +2085,13 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.ExpiryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryMs))
+	}
+	if len(m.ServiceIdDeltas) > 0 {
+		l = 0
+		for _, e := range m.ServiceIdDeltas {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2188,6 +2273,12 @@ func (m *TicketEgress) SizeVT() (n int) {
 	l = len(m.Pass)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Tag != 0 {
+		n += 10
+	}
+	if m.IsUnheard {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2663,6 +2754,25 @@ func (m *ListenerStatement) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.DestinationsHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentAtMs", wireType)
+			}
+			m.CurrentAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3121,6 +3231,82 @@ func (m *Grant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 60:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ServiceIdDeltas = append(m.ServiceIdDeltas, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ServiceIdDeltas) == 0 {
+					m.ServiceIdDeltas = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ServiceIdDeltas = append(m.ServiceIdDeltas, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceIdDeltas", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4272,6 +4458,36 @@ func (m *TicketEgress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Pass = []byte{}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tag", wireType)
+			}
+			m.Tag = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tag = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnheard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnheard = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
