@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 func (a *application) newExplainCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "explain IDENTITY [SERVICE]", Short: "Show whether a device can connect now, and if not, why", Args: cobra.RangeArgs(1, 2),
+		Long: "Show whether a device can connect now, and if not, why. SERVICE is a name, or a destination as [udp://]HOST:PORT.",
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, arguments []string) error {
 			if slices.Contains(arguments, "") {
 				return newUsageError("IDENTITY or SERVICE is empty")
@@ -31,9 +33,12 @@ func (a *application) newExplainCommand() *cobra.Command {
 
 func writeExplanation(text *output.Text, response *apiv1.ExplainResponse, identity, service string) {
 	cause := strings.ReplaceAll(response.Cause, "_", " ")
+	if response.Service != "" && response.Service != service {
+		service = fmt.Sprintf("%s (service %s)", service, response.Service)
+	}
 	switch {
 	case service == "" && response.Connectable:
-		text.WriteLine("%s is online. Name a service to check its policy, host and path.", identity)
+		text.WriteLine("%s is online.", identity)
 	case service == "":
 		text.WriteLine("%s cannot connect now. Cause: %s.", identity, cause)
 	case response.Connectable:
@@ -43,8 +48,18 @@ func writeExplanation(text *output.Text, response *apiv1.ExplainResponse, identi
 	default:
 		text.WriteLine("Denied: %s may not dial %s. Cause: %s.", identity, service, cause)
 	}
-	text.WriteHeader("CHECK RESULT DETAIL")
 	var nextSteps []string
+	if verdict := response.Verdict; verdict != nil {
+		text.WriteLine("Verdict: %s.", verdict.Headline)
+		nextSteps = slices.DeleteFunc([]string{verdict.NextStep}, func(step string) bool { return step == "" })
+	}
+	if len(response.UnreachableServices) > 0 {
+		text.WriteLine("Cannot reach: %s", strings.Join(response.UnreachableServices, ", "))
+	}
+	if len(response.DeniedServices) > 0 {
+		text.WriteLine("Denied in the last hour: %s", strings.Join(response.DeniedServices, ", "))
+	}
+	text.WriteHeader("CHECK RESULT DETAIL")
 	for _, step := range response.Steps {
 		result := "FAIL"
 		if step.Passed {

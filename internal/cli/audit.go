@@ -77,7 +77,14 @@ func (a *application) newAuditCommand() *cobra.Command {
 
 func (a *application) newAuditHandlers() apiclient.AuditHandlers {
 	buffered := bufio.NewWriterSize(a.stdout, 64<<10)
+	isReported := map[string]bool{}
 	return apiclient.AuditHandlers{
+		HandleGap: func(gap string) {
+			if !isReported[gap] {
+				isReported[gap] = true
+				fmt.Fprintln(a.stderr, "holdfast: warning:", gap)
+			}
+		},
 		HandleEvents: func(events []*apiv1.AuditEvent) error {
 			for _, event := range events {
 				if err := a.writeAuditEvent(buffered, event); err != nil {

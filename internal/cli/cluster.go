@@ -17,7 +17,8 @@ const memberSyntax = "NAME,REGION,HOST:PORT"
 
 func (a *application) newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Create, inspect and change the set of controllers",
-		a.newInitCommand(), a.addLocalSocketFlag(a.newStatusCommand()), a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
+		a.newInitCommand(), a.addLocalSocketFlag(a.newStatusCommand()), a.addLocalSocketFlag(a.newWhatIfCommand()),
+		a.newAddCommand(), a.newRemoveCommand(), a.newTransferLeaderCommand(),
 		a.newRecoverCommand(), a.newTrustDiskCommand(), a.newStepTimeCommand(),
 		a.newRotateSigningKeyCommand(), a.newRotateCACommand(), a.newRetireCACommand())
 }
@@ -125,7 +126,8 @@ func (a *application) newRemoveCommand() *cobra.Command {
 				return err
 			}
 			a.refreshControllers(ctx, api)
-			return a.writeSummary(output.Object{response}, "Removed %s at index %d.", arguments[0], response.Index)
+			return a.writeSummary(output.Object{response},
+				"Removed %s at index %d. Its records are missing from `holdfast audit` and the console from now on.", arguments[0], response.Index)
 		}),
 	}
 }

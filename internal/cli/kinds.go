@@ -47,9 +47,9 @@ var kinds = []kind{
 		func(policy *apiv1.Policy) []any {
 			return []any{policy.Name, output.FormatEnum(policy.Action), formatSelector(policy.Identities), formatSelector(cmp.Or(policy.Services, policy.Routers))}
 		}),
-	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS VERSION", listRouters},
+	{"router", "routers", apiv1.Kind_KIND_ROUTER, "NAME REGION TRANSIT ONLINE DRAINING ADDRESS DEVICES CIRCUITS VERSION CPU_PERCENT QUEUE_DELAY_MS STATE", listRouters},
 	{"device", "devices", apiv1.Kind_KIND_UNSPECIFIED, "NAME ONLINE ROUTERS SOURCE_ADDRESS VERSION LAST_SEEN", listDevices},
-	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED", listTerminators},
+	{"terminator", "terminators", apiv1.Kind_KIND_TERMINATOR, "NAME SERVICE ROUTER HOST ONLINE PROVISIONAL DISABLED CUT_OFF", listTerminators},
 	{"link", "links", apiv1.Kind_KIND_UNSPECIFIED, "NAME UP ROUND_TRIP", listLinks},
 	{"circuit", "circuits", apiv1.Kind_KIND_UNSPECIFIED, "ID SERVICE IDENTITY OWNER EPOCH PATH", listCircuits},
 	newStoredKind("host-setting", "host-settings", apiv1.Kind_KIND_HOST_SETTINGS, "NAME COST PRECEDENCE DISABLED", (*apiv1.Object).GetHostSettings,
@@ -113,7 +113,10 @@ func listRouters(ctx context.Context, api *apiclient.Client, request listRequest
 	response, err := api.ListRouters(ctx, request.ListRuntimeRequest)
 	result := newListing(response.GetIndex(), response.GetRouters(), func(status *apiv1.RouterStatus) []any {
 		router := status.Router
-		return []any{router.GetName(), router.GetRegion(), router.GetTransit(), status.Online, router.GetDraining(), status.Address, status.DeviceCount, status.CircuitCount, status.Version}
+		return []any{
+			router.GetName(), router.GetRegion(), router.GetTransit(), status.Online, router.GetDraining(), status.Address, status.DeviceCount, status.CircuitCount, status.Version,
+			status.CpuPercent, status.QueueDelayMs, status.State,
+		}
 	})
 	// Configuration and presence form one flat item, so that every kind has a top-level name.
 	for index, status := range response.GetRouters() {
@@ -157,7 +160,7 @@ func listDevices(ctx context.Context, api *apiclient.Client, request listRequest
 func listTerminators(ctx context.Context, api *apiclient.Client, request listRequest) (listing, error) {
 	response, err := api.ListTerminators(ctx, request.ListRuntimeRequest)
 	return newListing(response.GetIndex(), response.GetTerminators(), func(status *apiv1.TerminatorStatus) []any {
-		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target, "forward"), status.Online, status.Provisional, status.Disabled}
+		return []any{status.Name, status.Service, status.Router, cmp.Or(status.Host, status.Target, "forward"), status.Online, status.Provisional, status.Disabled, status.CutOff}
 	}).withTruncated(response.GetTruncated()), err
 }
 

@@ -192,8 +192,8 @@ func (a *application) withClient(run clientRunFunc) func(*cobra.Command, []strin
 		if err != nil {
 			return err
 		}
-		if err = run(command.Context(), api, arguments); err == nil && isRenewalDue(api.Credentials()) {
-			a.renewCertificate(command.Context(), api)
+		if err = run(command.Context(), api, arguments); err == nil {
+			a.renewIfDue(command.Context(), api)
 		}
 		// A local failure must not turn an acknowledged write into a nonzero exit code.
 		if closeError := api.Close(); closeError != nil {

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	"github.com/wirrin-logistics/holdfast/internal/config/bootstrap"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -47,14 +52,19 @@ func (a *application) newRotateCACommand() *cobra.Command {
 
 func (a *application) newRetireCACommand() *cobra.Command {
 	var (
-		rootKeyFile string
-		confirmed   bool
+		rootKeyFile         string
+		confirmed, isForced bool
 	)
 	command := &cobra.Command{
-		Use: "retire-ca --root-key FILE --confirm", Short: "Trust only the newest root CA", Args: cobra.NoArgs,
+		Use: "retire-ca --root-key FILE --confirm [--force]", Short: "Trust only the newest root CA", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
 			if !confirmed {
 				return newUsageError("a device or router that has not renewed since rotate-ca will have to enroll again: pass --confirm to continue")
+			}
+			if !isForced {
+				if err := checkRenewed(ctx, api); err != nil {
+					return err
+				}
 			}
 			if _, err := bootstrap.RetireRoots(ctx, api, rootKeyFile); err != nil {
 				return err
@@ -64,5 +74,21 @@ func (a *application) newRetireCACommand() *cobra.Command {
 	}
 	addRequiredString(command, &rootKeyFile, "root-key", "the new root CA key `FILE`")
 	command.Flags().BoolVar(&confirmed, "confirm", false, "accept that certificates under the old root stop working")
+	command.Flags().BoolVar(&isForced, "force", false, "retire the old root although identities or routers have not renewed")
 	return command
+}
+
+// checkRenewed counts and names those whom the retirement would lock out. RetireRoots renews the caller.
+func checkRenewed(ctx context.Context, api *apiclient.Client) error {
+	unrenewed, err := api.ListUnrenewed(ctx)
+	if err != nil {
+		return fmt.Errorf("check who has renewed (--force skips this): %w", err)
+	}
+	identities := slices.DeleteFunc(unrenewed.Identities, func(name string) bool { return name == api.Credentials().Name })
+	if len(identities)+len(unrenewed.Routers) == 0 {
+		return nil
+	}
+	return apierror.New(apierror.Conflict, "identity_count=%d and router_count=%d have not renewed since rotate-ca, and would be locked out. "+
+		"Bring them online, block or delete them, or pass --force.\nIdentities: %s\nRouters: %s",
+		len(identities), len(unrenewed.Routers), cmp.Or(strings.Join(identities, ", "), "none"), cmp.Or(strings.Join(unrenewed.Routers, ", "), "none"))
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
-	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -23,12 +22,7 @@ func (a *application) newLoginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// withClient renews a certificate that is due by the local clock.
-			if response.RenewCertificate && !isRenewalDue(api.Credentials()) {
-				a.renewCertificate(ctx, api)
-			} else {
-				defer a.refreshControllers(ctx, api)
-			}
+			defer a.refreshControllers(ctx, api)
 			return a.writeSummary(output.Object{response}, "%s", response.Token)
 		}),
 	}
@@ -45,13 +39,10 @@ func (a *application) newLoginCommand() *cobra.Command {
 	return command
 }
 
-// isRenewalDue uses the local clock as a hint only: controllers decide validity.
-func isRenewalDue(credentials *pki.Credentials) bool {
-	_, notAfter, err := credentials.ReadValidity()
-	return err == nil && time.Until(notAfter) < pki.RenewalWindow
-}
-
-func (a *application) renewCertificate(ctx context.Context, api *apiclient.Client) {
+func (a *application) renewIfDue(ctx context.Context, api *apiclient.Client) {
+	if !api.IsRenewalDue() || ctx.Err() != nil {
+		return
+	}
 	if _, err := api.RenewCertificate(ctx); err != nil {
 		a.newLogger().Warn("certificate renewal failed", "error", err)
 	}

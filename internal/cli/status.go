@@ -17,11 +17,18 @@ func (a *application) newStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show members, failure tolerance and the time left until logins stop", Args: cobra.NoArgs,
 		RunE: a.withClient(func(ctx context.Context, api *apiclient.Client, _ []string) error {
+			verdicts := make(chan *apiv1.Verdict, 1)
+			go func() {
+				// This read ends with the lease, and the status then says so.
+				network, _ := api.GetNetwork(ctx, &apiv1.GetNetworkRequest{})
+				verdicts <- network.GetVerdict()
+			}()
 			status, err := api.GetStatus(ctx)
 			if err != nil {
 				return err
 			}
 			defer a.refreshControllers(ctx, api)
+			status.Network = <-verdicts
 			return a.writeResult(output.Object{status}, func(text *output.Text) { writeStatus(text, status) })
 		}),
 	}
@@ -41,6 +48,9 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 		text.WriteLine("New circuits:       FAILING (%s)", status.Outage)
 	} else {
 		text.WriteLine("New circuits:       %s", describeCountdown(status.Lease.GetDialsStopInMs(), status.Quorum))
+	}
+	if verdict := status.Network; verdict != nil {
+		text.WriteLine("Network:            %s", strings.TrimSpace(verdict.Headline+". "+verdict.Detail))
 	}
 	text.WriteLine("")
 	text.WriteHeader("NAME REGION ADDRESS ROLE STATE INDEX LOGINS_STOP_IN ROUTERS CIRCUITS VERSION")
@@ -73,6 +83,11 @@ func writeStatus(text *output.Text, status *apiv1.ClusterStatus) {
 	}
 	for _, warning := range status.Warnings {
 		text.WriteLine("Warning: %s", warning)
+	}
+	for _, nextStep := range []string{status.Network.GetNextStep(), status.NextStep} {
+		if nextStep != "" {
+			text.WriteLine("Next: %s", nextStep)
+		}
 	}
 }
 

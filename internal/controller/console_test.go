@@ -43,7 +43,11 @@ func TestConsoleAdmitsOnlyAdmins(t *testing.T) {
 			}
 		}
 	}
-	for path, expectedStatus := range map[string]int{"absent.js": http.StatusNotFound, "data/search": http.StatusBadRequest, "data/network?request=x": http.StatusBadRequest} {
+	for path, expectedStatus := range map[string]int{
+		"absent.js":              http.StatusNotFound,
+		"data/network?request=x": http.StatusBadRequest,
+		"data/search?request=" + url.QueryEscape(`{"query": "a b c d e f g h i"}`): http.StatusBadRequest,
+	} {
 		if result := sendHTTP(t, admin, c.formatURL("/console/"+path), nil); result.statusCode != expectedStatus {
 			t.Errorf("admin gets %q: %+v, expected status %d", path, result, expectedStatus)
 		}

@@ -147,12 +147,12 @@ func (c *Controller) startServices() error {
 	c.closers = append(c.closers, routers.Close)
 	c.api = &api.Server{
 		ReadCredentials: c.credentials.Load, Store: c.store, Node: c.node, Gateway: routers,
-		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{},
+		Audit: c.recorder.audit, Devices: c.recorder.devices, History: &console.History{}, Mismatches: &api.Mismatches{},
 	}
 	c.workers.Go(func() { c.api.History.Run(c.lifetime, c.node.Lease().Status, routers.Stats) })
 	c.api.Blocks = blocks
 	blocks.SetEnforcer(routers.SetBlocks)
-	registry := metrics.New(metrics.Sources{Gateway: routers, Audit: c.recorder.audit, ReadStatus: c.api.BuildStatus, ReadView: c.api.ReadView})
+	registry := metrics.New(metrics.Sources{Gateway: routers, Audit: c.recorder.audit, ReadStatus: c.api.BuildStatus, ReadView: c.api.ReadView, ReadCredentials: c.credentials.Load})
 	c.api.ObserveRequest = registry.ObserveRequest
 	return c.startMetricsListener(registry.NewHandler())
 }

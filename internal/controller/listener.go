@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/api"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
@@ -64,15 +65,28 @@ func (c *Controller) startListener() (err error) {
 	c.serveHTTP(httpConns, c.apiServer)
 	c.closers = append(c.closers, func() { _ = c.listener.Close() })
 	config := &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return c.serverTLS.Load(), nil },
+		MinVersion: tls.VersionTLS13,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if c.api.Mismatches.Observe(hello.Conn.RemoteAddr(), hello.SupportedProtos) {
+				return c.credentials.Load().ServerTLS(hello.SupportedProtos[0]), nil
+			}
+			return c.serverTLS.Load(), nil
+		},
 	}
 	c.workers.Go(func() {
 		transport.ServeTLS(c.listener, transport.LogVersionMismatches(config, c.options.Logger), func(conn *tls.Conn) {
-			switch conn.ConnectionState().NegotiatedProtocol {
-			case protocol.Control:
+			switch negotiated := conn.ConnectionState().NegotiatedProtocol; {
+			case negotiated == protocol.Control:
+				if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil {
+					c.api.ObservePeer(peer)
+				}
 				c.gateway.Load().ServeConn(conn)
-			case protocol.Peer:
+			case api.IsOtherControlProtocol(negotiated):
+				if peer, err := pki.ReadPeer(conn.ConnectionState()); err == nil && peer.Role == pki.RoleRouter && c.api.ObservePeer(peer) {
+					c.recorder.devices.RecordMismatch(ids.Router(peer.ID), negotiated)
+				}
+				_ = conn.Close()
+			case negotiated == protocol.Peer:
 				c.node.HandleConn(conn)
 			default:
 				peer, err := c.credentials.Load().VerifyPeer(conn.ConnectionState())

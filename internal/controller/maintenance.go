@@ -35,6 +35,7 @@ func (c *Controller) runMaintenance() {
 		if err := c.refreshCredentials(); err != nil {
 			c.options.Logger.Error("cannot refresh the controller's certificate", "error", err)
 		}
+		c.api.RecordRemovals()
 		providerWarnings = c.logProviderWarnings(providerWarnings)
 		if lease.Check(lease.Write, c.Lease(), lease.Limits{}) != nil {
 			continue

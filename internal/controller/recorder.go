@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
@@ -28,15 +29,16 @@ const (
 
 // recorder is the gateway.Observer that feeds presence and the audit log.
 type recorder struct {
-	store   *store.Store
-	audit   *audit.Log
-	devices *presence.Table
+	store           *store.Store
+	audit           *audit.Log
+	devices         *presence.Table
+	readCredentials func() *pki.Credentials
 }
 
 func (c *Controller) startRecorder() error {
 	config, logger := c.options.Config, c.options.Logger
 	log := audit.New(c.options.Credentials.Name, c.node.Lease().Status)
-	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs)}
+	c.recorder = &recorder{store: c.store, audit: log, devices: presence.NewTable(log.ReadTimeMs), readCredentials: c.credentials.Load}
 	maxSize, err := config.ParseAccessLogSize()
 	if err != nil {
 		return fmt.Errorf("access_log_size: %w", err)
@@ -123,7 +125,8 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 		r.devices.RecordRefusal(event.RefusedIdentity, apierror.ToProto(event.Err).Message)
 	}
 	if event.Kind == gateway.AuditRenewal {
-		r.devices.RecordRenewal(r.store.Current(), event.Identity, event.Router)
+		snapshot := r.store.Current()
+		r.devices.RecordIssuance(snapshot, r.readCredentials(), presence.FindHolder(snapshot, event.Identity, event.Router))
 		return
 	}
 	if event.Service != "" && errors.Is(event.Err, apierror.PermissionDenied) {

@@ -46,6 +46,9 @@ func TestCARotation(t *testing.T) {
 		renewingFiles = append(renewingFiles, c.resolvePath(router.Name+"/credentials.pem"))
 	}
 
+	c.applyManifest(helpdeskManifest).requireExit(0)
+	c.enroll("desk")
+
 	newRootKey := c.resolvePath("root-key-2.pem")
 	c.runAsAdmin("cluster", "rotate-ca", "--root-key", c.resolvePath("root-key.pem"), "--new-root-key", newRootKey).requireExit(0)
 	newRoot, err := pki.LoadRoot(newRootKey)
@@ -60,11 +63,17 @@ func TestCARotation(t *testing.T) {
 			return err
 		})
 	}
-	c.runAsAdmin("cluster", "retire-ca", "--root-key", newRootKey, "--confirm").requireExit(0)
+	retire := []string{"cluster", "retire-ca", "--root-key", newRootKey, "--confirm"}
+	c.runAsAdmin(retire...).requireExit(1).requireOutput("identity_count=2 and router_count=0", "Identities: desk, visitor\n")
+	// Any command renews.
+	c.runAs("desk", "get", "devices").requireExit(0)
+	c.runAsAdmin(retire...).requireExit(1).requireOutput("Identities: visitor\n")
+	c.runAsAdmin(append(retire, "--force")...).requireExit(0)
+	c.runAs("desk", "get", "devices").requireExit(0)
 	c.waitForQuorum(c.Controllers...)
 	waitUntil(t, convergenceTimeout, "a certificate under the old root is refused", func() error {
-		// Unlike login, this command does not renew the certificate if it is still accepted.
-		return c.runAs("visitor", "services").checkExit(exitPermissionDenied)
+		// A controller that still accepts the certificate renews it, so each attempt takes a copy.
+		return c.runWithIdentity(c.writeFile("visitor-*.pem", c.readFile("visitor.identity")), []string{"services"}).checkExit(exitPermissionDenied)
 	})
 	stream.requireProgress("the stream flows after the rotation")
 

@@ -6,12 +6,11 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 const (
-	// defaultEventLimit is the limit of ListEvents for a filter that has none.
-	defaultEventLimit = 50
 	// duplicateWindow is the least number of circuit events among which a duplicate is found:
 	// half a minute of 15,000 circuits a second.
 	duplicateWindow = 1 << 20
@@ -54,15 +53,48 @@ func (c *Client) ListEvents(ctx context.Context, filter *apiv1.AuditFilter) (*ap
 	merged := &apiv1.ListEventsResponse{}
 	for _, response := range responses {
 		merged.Events = append(merged.Events, response.Events...)
+		merged.Truncated = merged.Truncated || response.Truncated
+		merged.Gaps = mergeNames(merged.Gaps, response.Gaps)
 		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
 		merged.UnreachedControllers = mergeNames(merged.UnreachedControllers, response.UnreachedControllers)
 	}
 	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
 	slices.SortStableFunc(merged.Events, func(a, b *apiv1.AuditEvent) int {
-		return cmp.Or(cmp.Compare(b.TimeMs, a.TimeMs), cmp.Compare(a.Controller, b.Controller))
+		return cmp.Or(cmp.Compare(b.TimeMs, a.TimeMs), cmp.Compare(b.Sequence, a.Sequence), cmp.Compare(b.Controller, a.Controller))
 	})
 	merged.Events = slices.DeleteFunc(merged.Events, newDuplicateFilter().isDuplicate)
-	merged.Events = merged.Events[:min(len(merged.Events), int(cmp.Or(filter.Limit, defaultEventLimit)))]
+	if limit := int(cmp.Or(filter.Limit, apicodec.DefaultEventLimit)); len(merged.Events) > limit {
+		merged.Events, merged.Truncated = merged.Events[:limit], true
+	}
+	return merged, nil
+}
+
+// ListCallers merges the callers that all reachable controllers have recorded.
+func (c *Client) ListCallers(ctx context.Context, request *apiv1.ListCallersRequest) (*apiv1.ListCallersResponse, error) {
+	// Counting the union takes every controller's names.
+	widened := &apiv1.ListCallersRequest{Filter: request.Filter, After: request.After, Limit: apicodec.MaxCallerLimit}
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListCallersResponse, error) {
+		return e.console.ListCallers(ctx, widened)
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := &apiv1.ListCallersResponse{}
+	for _, response := range responses {
+		merged.Events = append(merged.Events, response.Events...)
+		merged.CallerCount = max(merged.CallerCount, response.CallerCount)
+		merged.IsCountPartial = merged.IsCountPartial || int(response.CallerCount) > len(response.Events)
+		merged.Gaps = mergeNames(merged.Gaps, response.Gaps)
+		merged.Controllers = mergeNames(merged.Controllers, response.Controllers)
+		merged.UnreachedControllers = mergeNames(merged.UnreachedControllers, response.UnreachedControllers)
+	}
+	merged.UnreachedControllers = subtractNames(merged.UnreachedControllers, merged.Controllers)
+	slices.SortFunc(merged.Events, func(a, b *apiv1.AuditEvent) int {
+		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(b.TimeMs, a.TimeMs))
+	})
+	merged.Events = slices.CompactFunc(merged.Events, func(a, b *apiv1.AuditEvent) bool { return a.Identity == b.Identity })
+	merged.CallerCount = max(merged.CallerCount, uint32(len(merged.Events)))
+	merged.Events = merged.Events[:min(len(merged.Events), int(min(cmp.Or(request.Limit, apicodec.DefaultCallerLimit), widened.Limit)))]
 	return merged, nil
 }
 

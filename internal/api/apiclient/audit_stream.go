@@ -25,6 +25,8 @@ type AuditHandlers struct {
 	HandleUnreached func(controllers []string)
 	// HandleDeletion says that a controller has deleted events of the requested period, up to a cluster time.
 	HandleDeletion func(controller string, untilMs int64)
+	// HandleGap takes each sentence of AuditBatch.gaps. Several controllers may send the same.
+	HandleGap func(gap string)
 }
 
 // auditUpdate is a batch from a source, or the end of its stream.
@@ -189,6 +191,11 @@ func (m *auditMerge) applyUpdate(source *auditSource, update auditUpdate) []*api
 		source.isConnected = true
 		source.controller = batch.Controller
 		m.members = mergeNames(m.members, batch.Members)
+		if m.handlers.HandleGap != nil {
+			for _, gap := range batch.Gaps {
+				m.handlers.HandleGap(gap)
+			}
+		}
 		if batch.DeletedUntilMs != 0 && m.handlers.HandleDeletion != nil {
 			m.handlers.HandleDeletion(batch.Controller, batch.DeletedUntilMs)
 		}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
@@ -39,6 +40,8 @@ type Client struct {
 	// addEndpoint connects to a controller that may be outside pool.
 	addEndpoint func(address string) *endpoint
 	disconnect  context.CancelFunc
+	// renewed is nil until RenewCertificate has succeeded. New connections then present it.
+	renewed atomic.Pointer[pki.Credentials]
 }
 
 // Open returns a client for an identity file. It keeps the highest index and
@@ -57,9 +60,13 @@ func New(credentials *pki.Credentials, options Options) (*Client, error) {
 }
 
 func newAuthenticatedClient(credentials *pki.Credentials, identityFile string, options Options) (*Client, error) {
-	c, err := newClient(credentials.Controllers, credentials.ClientTLS(pki.ProtocolHTTP2, pki.RoleController), options)
+	config := credentials.ClientTLS(pki.ProtocolHTTP2, pki.RoleController)
+	c, err := newClient(credentials.Controllers, config, options)
 	if err != nil {
 		return nil, err
+	}
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return cmp.Or(c.renewed.Load(), credentials).ClientTLS(pki.ProtocolHTTP2, pki.RoleController).GetClientCertificate(request)
 	}
 	c.credentials, c.identityFile, c.state = credentials, identityFile, loadState(identityFile, credentials.ClusterID)
 	return c, nil

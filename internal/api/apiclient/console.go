@@ -25,7 +25,7 @@ func (c *Client) GetHistory(ctx context.Context, request *apiv1.GetHistoryReques
 
 // GetNetwork returns the summary of the reachable controller that hears the most routers.
 func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkRequest) (*apiv1.NetworkSummary, error) {
-	request = &apiv1.GetNetworkRequest{MinIndex: max(request.MinIndex, c.Index())}
+	request = &apiv1.GetNetworkRequest{Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
 	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.NetworkSummary, error) {
 		return e.console.GetNetwork(ctx, request)
 	}, func(a, b *apiv1.NetworkSummary) int {
@@ -35,7 +35,7 @@ func (c *Client) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 
 // DescribeIdentity selects an answer as Explain does.
 func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeIdentityRequest) (*apiv1.IdentityDescription, error) {
-	request = &apiv1.DescribeIdentityRequest{Name: request.Name, Service: request.Service, MinIndex: max(request.MinIndex, c.Index())}
+	request = &apiv1.DescribeIdentityRequest{Name: request.Name, Service: request.Service, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
 	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.IdentityDescription, error) {
 		return e.console.DescribeIdentity(ctx, request)
 	}, func(a, b *apiv1.IdentityDescription) int { return compareExplanations(a.Explanation, b.Explanation) })
@@ -43,7 +43,7 @@ func (c *Client) DescribeIdentity(ctx context.Context, request *apiv1.DescribeId
 
 // DescribeService returns the answer of the reachable controller that knows the most hosts.
 func (c *Client) DescribeService(ctx context.Context, request *apiv1.DescribeServiceRequest) (*apiv1.ServiceDescription, error) {
-	request = &apiv1.DescribeServiceRequest{Name: request.Name, MinIndex: max(request.MinIndex, c.Index())}
+	request = &apiv1.DescribeServiceRequest{Name: request.Name, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
 	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ServiceDescription, error) {
 		return e.console.DescribeService(ctx, request)
 	}, func(a, b *apiv1.ServiceDescription) int {
@@ -53,7 +53,7 @@ func (c *Client) DescribeService(ctx context.Context, request *apiv1.DescribeSer
 
 // DescribeRouter returns the answer of the reachable controller that heard the router last.
 func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRouterRequest) (*apiv1.RouterDescription, error) {
-	request = &apiv1.DescribeRouterRequest{Name: request.Name, After: request.After, MinIndex: max(request.MinIndex, c.Index())}
+	request = &apiv1.DescribeRouterRequest{Name: request.Name, After: request.After, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
 	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.RouterDescription, error) {
 		return e.console.DescribeRouter(ctx, request)
 	}, func(a, b *apiv1.RouterDescription) int {
@@ -63,7 +63,7 @@ func (c *Client) DescribeRouter(ctx context.Context, request *apiv1.DescribeRout
 
 // Search finds identities, services and routers by name or attribute.
 func (c *Client) Search(ctx context.Context, request *apiv1.SearchRequest) (*apiv1.SearchResponse, error) {
-	request = &apiv1.SearchRequest{Query: request.Query, MinIndex: max(request.MinIndex, c.Index())}
+	request = &apiv1.SearchRequest{Query: request.Query, Offsets: request.Offsets, MinIndex: max(request.MinIndex, c.Index())}
 	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.SearchResponse, error) {
 		return e.console.Search(ctx, request)
 	})

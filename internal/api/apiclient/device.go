@@ -3,6 +3,7 @@ package apiclient
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
@@ -13,7 +14,11 @@ import (
 func (c *Client) Login(ctx context.Context, idToken string) (*apiv1.LoginResponse, error) {
 	request := &apiv1.LoginRequest{IdToken: idToken, MinIndex: c.Index()}
 	return callWithFailover(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.LoginResponse, error) {
-		return e.device.Login(ctx, request)
+		response, err := e.device.Login(ctx, request)
+		if response.GetRenewCertificate() {
+			e.isRenewalRequested.Store(true)
+		}
+		return response, err
 	})
 }
 
@@ -80,7 +85,16 @@ func (c *Client) RenewCertificate(ctx context.Context) (*pki.Credentials, error)
 	if err != nil {
 		return nil, apierror.New(apierror.Internal, "renewed certificate: %v", err)
 	}
+	c.renewed.Store(renewed)
 	return c.saveCredentials(applyDirectory(renewed, response.Directory))
+}
+
+// IsRenewalDue reports whether this client has not renewed, although a controller has asked it to or its
+// certificate nears its end. The local clock is only a hint: controllers decide validity.
+func (c *Client) IsRenewalDue() bool {
+	_, notAfter, err := c.credentials.ReadValidity()
+	isRequested := slices.ContainsFunc(c.pool.listEndpoints(), func(e *endpoint) bool { return e.isRenewalRequested.Load() })
+	return c.renewed.Load() == nil && (isRequested || err == nil && time.Until(notAfter) < pki.RenewalWindow)
 }
 
 // saveCredentials returns credentials even if it cannot save them.

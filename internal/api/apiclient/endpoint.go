@@ -53,6 +53,8 @@ type endpoint struct {
 	roundTrip atomic.Int64
 	// connected is closed and replaced by each completed handshake.
 	connected atomic.Pointer[chan struct{}]
+	// isRenewalRequested is set by a response with apicodec.RenewHeader.
+	isRenewalRequested atomic.Bool
 
 	config  apiv1connect.ConfigServiceClient
 	runtime apiv1connect.RuntimeServiceClient
@@ -88,7 +90,7 @@ func newEndpoint(lifetime context.Context, options Options, address string, conf
 		},
 	}
 	e.transport.Protocols.SetHTTP2(true)
-	httpClient, baseURL := &http.Client{Transport: bearerTransport{e.transport, options.ReadIDToken}}, "https://"+address
+	httpClient, baseURL := &http.Client{Transport: identityTransport{&e.isRenewalRequested, e.transport, options.ReadIDToken}}, "https://"+address
 	e.config = apiv1connect.NewConfigServiceClient(httpClient, baseURL)
 	e.runtime = apiv1connect.NewRuntimeServiceClient(httpClient, baseURL)
 	e.device = apiv1connect.NewDeviceServiceClient(httpClient, baseURL)

@@ -34,6 +34,43 @@ func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.
 	}, compareExplanations)
 }
 
+// PredictLoss returns the prediction of the reachable controller that hears the most routers.
+func (c *Client) PredictLoss(ctx context.Context, regions, routers []string) (*apiv1.PredictLossResponse, error) {
+	request := &apiv1.PredictLossRequest{Regions: regions, Routers: routers, MinIndex: c.Index()}
+	countQuorums := func(response *apiv1.PredictLossResponse) int {
+		return len(slices.DeleteFunc(slices.Clone(response.Items), func(item *apiv1.LossPrediction) bool { return !item.KeepsQuorum }))
+	}
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.PredictLossResponse, error) {
+		return e.runtime.PredictLoss(ctx, request)
+	}, func(a, b *apiv1.PredictLossResponse) int {
+		return cmp.Or(cmp.Compare(a.OnlineRouterCount, b.OnlineRouterCount), cmp.Compare(countQuorums(a), countQuorums(b)))
+	})
+}
+
+// ListUnrenewed returns the holders that no reachable controller knows to have renewed since the root's rotation.
+func (c *Client) ListUnrenewed(ctx context.Context) (*apiv1.ListUnrenewedResponse, error) {
+	request := &apiv1.ListUnrenewedRequest{MinIndex: c.Index()}
+	responses, err := gatherResponses(ctx, c.pool, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListUnrenewedResponse, error) {
+		return e.runtime.ListUnrenewed(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	merged := responses[0]
+	for _, other := range responses[1:] {
+		merged.Identities, merged.Routers = intersectSorted(merged.Identities, other.Identities), intersectSorted(merged.Routers, other.Routers)
+	}
+	return merged, nil
+}
+
+// intersectSorted modifies names.
+func intersectSorted(names, others []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, isFound := slices.BinarySearch(others, name)
+		return !isFound
+	})
+}
+
 // compareExplanations prefers a controller that serves the device now, then newer
 // configuration, a pending block, and newer knowledge of the device.
 func compareExplanations(a, b *apiv1.ExplainResponse) int {
@@ -57,6 +94,9 @@ func compareExplanations(a, b *apiv1.ExplainResponse) int {
 		recency,
 		cmp.Compare(countPassedSteps(a), countPassedSteps(b)),
 		hasCause("host_down"),
+		cmp.Compare(len(b.GetUnreachableServices()), len(a.GetUnreachableServices())),
+		// Only a controller that denied a dial knows of it.
+		cmp.Compare(len(a.GetDeniedServices()), len(b.GetDeniedServices())),
 	)
 }
 

@@ -3,25 +3,32 @@ package apiclient
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// bearerTransport adds a staff identity's ID token to each request.
-type bearerTransport struct {
-	next http.RoundTripper
+// identityTransport adds a staff identity's ID token to each request, and notes a request to renew the certificate.
+type identityTransport struct {
+	isRenewalRequested *atomic.Bool
+	next               http.RoundTripper
 	// readIDToken may be nil.
 	readIDToken func() string
 }
 
-func (t bearerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t identityTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if t.readIDToken != nil {
 		if idToken := t.readIDToken(); idToken != "" {
 			request = request.Clone(request.Context())
 			request.Header.Set("Authorization", "Bearer "+idToken)
 		}
 	}
-	return t.next.RoundTrip(request)
+	response, err := t.next.RoundTrip(request)
+	if err == nil && response.Header.Get(apicodec.RenewHeader) != "" {
+		t.isRenewalRequested.Store(true)
+	}
+	return response, err
 }
 
 // GetOIDCClient tells a staff identity where to get an ID token.

@@ -12,3 +12,13 @@ func CheckRequestSize(size, maxSize int64) error {
 	}
 	return nil
 }
+
+// Lengths of the lists of ConsoleService.ListEvents and ListCallers.
+const (
+	DefaultEventLimit  = 50
+	DefaultCallerLimit = 100
+	MaxCallerLimit     = 20_000
+)
+
+// RenewHeader is set in a response to a caller whose certificate is due for renewal.
+const RenewHeader = "Holdfast-Renew-Certificate"

@@ -6,17 +6,13 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-const (
-	maxAuditBatchLength = 1024
-	defaultEventLimit   = 50
-)
+const maxAuditBatchLength = 1024
 
 func (s *Server) authorizeAudit(ctx context.Context, filter *apiv1.AuditFilter) error {
 	if _, err := s.authorizeAdmin(ctx, lease.LocalRead); err != nil {
@@ -72,6 +68,9 @@ func (s *Server) streamAudit(ctx context.Context, request *apiv1.ReadAuditReques
 	first := &apiv1.AuditBatch{Controller: s.ReadCredentials().Name, Members: s.listMemberNames()}
 	if request.Stored {
 		first.DeletedUntilMs = query.FindDeletion()
+		if first.Gaps, err = s.listGaps(ctx, query); err != nil {
+			return err
+		}
 	}
 	if err := send(first); err != nil {
 		return err
@@ -112,23 +111,4 @@ func (s *Server) followAudit(ctx context.Context, subscription *audit.Subscripti
 		}
 	}
 	return nil
-}
-
-// ListEvents implements ConsoleService.
-func (s *Server) ListEvents(ctx context.Context, filter *apiv1.AuditFilter) (*apiv1.ListEventsResponse, error) {
-	if err := s.authorizeAudit(ctx, filter); err != nil {
-		return nil, err
-	}
-	filter = proto.CloneOf(filter)
-	filter.Limit = cmp.Or(filter.Limit, defaultEventLimit)
-	name := s.ReadCredentials().Name
-	response := &apiv1.ListEventsResponse{
-		Controllers: []string{name}, UnreachedControllers: slices.DeleteFunc(s.listMemberNames(), func(member string) bool { return member == name }),
-	}
-	err := s.Audit.NewQuery(filter, 0, nil).Run(ctx, func(events []*apiv1.AuditEvent) error {
-		response.Events = append(response.Events, events...)
-		return nil
-	})
-	slices.Reverse(response.Events)
-	return response, err
 }

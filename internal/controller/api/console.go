@@ -32,7 +32,7 @@ func (s *Server) GetNetwork(ctx context.Context, request *apiv1.GetNetworkReques
 	if err != nil {
 		return nil, err
 	}
-	return console.SummarizeNetwork(view), nil
+	return console.SummarizeNetwork(view, request.Offsets), nil
 }
 
 // Search implements ConsoleService.
@@ -41,7 +41,7 @@ func (s *Server) Search(ctx context.Context, request *apiv1.SearchRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	return console.Search(view, request.Query)
+	return console.Search(view, request)
 }
 
 // DescribeIdentity implements ConsoleService.
@@ -50,7 +50,7 @@ func (s *Server) DescribeIdentity(ctx context.Context, request *apiv1.DescribeId
 	if err != nil {
 		return nil, err
 	}
-	return console.DescribeIdentity(view, object.GetIdentity(), request.Service), nil
+	return console.DescribeIdentity(view, object.GetIdentity(), request), nil
 }
 
 // DescribeService implements ConsoleService.
@@ -59,7 +59,7 @@ func (s *Server) DescribeService(ctx context.Context, request *apiv1.DescribeSer
 	if err != nil {
 		return nil, err
 	}
-	return console.DescribeService(view, object.GetService()), nil
+	return console.DescribeService(view, object.GetService(), request.Offsets), nil
 }
 
 // DescribeRouter implements ConsoleService.
@@ -68,7 +68,7 @@ func (s *Server) DescribeRouter(ctx context.Context, request *apiv1.DescribeRout
 	if err != nil {
 		return nil, err
 	}
-	return console.DescribeRouter(view, object.GetRouter(), request.After), nil
+	return console.DescribeRouter(view, object.GetRouter(), request), nil
 }
 
 func (s *Server) authorizeDescription(ctx context.Context, kind apiv1.Kind, name string, minIndex uint64) (*diagnosis.View, *apiv1.Object, error) {

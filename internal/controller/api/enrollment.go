@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
+	"github.com/wirrin-logistics/holdfast/internal/controller/presence"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -142,10 +143,12 @@ func (s *Server) Enroll(ctx context.Context, request *apiv1.EnrollRequest) (*api
 	if current.status.ClusterTime.IsZero() {
 		return nil, apierror.New(apierror.OutcomeUnknown, "the key is enrolled, but the controller has no cluster time for its certificate: repeat the request")
 	}
-	chain, err := s.ReadCredentials().Issuer.Issue(subject, current.status.ClusterTime)
+	credentials := s.ReadCredentials()
+	chain, err := credentials.Issuer.Issue(subject, current.status.ClusterTime)
 	if err != nil {
 		return nil, err
 	}
+	s.Devices.RecordIssuance(current.snapshot, credentials, presence.Holder{Role: subject.Role, ID: subject.ID})
 	return &apiv1.EnrollResponse{Index: applied.Index, Chain: chain, Directory: s.buildDirectory(subject.Role, subject.ID, nil)}, nil
 }
 

@@ -42,6 +42,8 @@ var rules = map[string]rule{
 	apiv1connect.RuntimeServiceListLinksProcedure:       {store.PermissionRead, onBoth},
 	apiv1connect.RuntimeServiceListCircuitsProcedure:    {store.PermissionRead, onBoth},
 	apiv1connect.RuntimeServiceListDevicesProcedure:     {store.PermissionRead, onBoth},
+	apiv1connect.RuntimeServicePredictLossProcedure:     {store.PermissionRead, onBoth},
+	apiv1connect.RuntimeServiceListUnrenewedProcedure:   {store.PermissionRead, onBoth},
 
 	apiv1connect.ClusterServiceGetStatusProcedure:        {store.PermissionRead, onBoth},
 	apiv1connect.ClusterServiceWatchAuditProcedure:       {store.PermissionRead, onBoth},
@@ -53,7 +55,8 @@ var rules = map[string]rule{
 
 	console.Path: {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceGetHistoryProcedure:       {store.PermissionRead, onNetwork},
-	apiv1connect.ConsoleServiceGetNetworkProcedure:       {store.PermissionRead, onNetwork},
+	apiv1connect.ConsoleServiceGetNetworkProcedure:       {store.PermissionRead, onBoth},
+	apiv1connect.ConsoleServiceListCallersProcedure:      {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceDescribeIdentityProcedure: {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceDescribeServiceProcedure:  {store.PermissionRead, onNetwork},
 	apiv1connect.ConsoleServiceDescribeRouterProcedure:   {store.PermissionRead, onNetwork},

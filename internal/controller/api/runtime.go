@@ -67,19 +67,38 @@ func (s *Server) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequ
 	return response, nil
 }
 
-// ListTerminators implements RuntimeService.
-func (s *Server) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
-	snapshot, err := s.authorizeRead(ctx, request.MinIndex, request.Linearizable)
+// PredictLoss implements RuntimeService.
+func (s *Server) PredictLoss(ctx context.Context, request *apiv1.PredictLossRequest) (*apiv1.PredictLossResponse, error) {
+	view, err := s.authorizeView(ctx, request.MinIndex, false)
 	if err != nil {
 		return nil, err
 	}
-	response := &apiv1.ListTerminatorsResponse{Index: snapshot.Index()}
-	response.Terminators, response.Truncated = selectItems(s.listTerminators(snapshot), request, (*apiv1.TerminatorStatus).GetName)
+	return view.PredictLoss(request, s.BuildStatus().Members)
+}
+
+// ListUnrenewed implements RuntimeService.
+func (s *Server) ListUnrenewed(ctx context.Context, request *apiv1.ListUnrenewedRequest) (*apiv1.ListUnrenewedResponse, error) {
+	view, err := s.authorizeView(ctx, request.MinIndex, false)
+	if err != nil {
+		return nil, err
+	}
+	return view.ListUnrenewed(), nil
+}
+
+// ListTerminators implements RuntimeService.
+func (s *Server) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
+	view, err := s.authorizeView(ctx, request.MinIndex, request.Linearizable)
+	if err != nil {
+		return nil, err
+	}
+	response := &apiv1.ListTerminatorsResponse{Index: view.Snapshot.Index()}
+	response.Terminators, response.Truncated = selectItems(s.listTerminators(view), request, (*apiv1.TerminatorStatus).GetName)
 	return response, nil
 }
 
 // listTerminators joins the committed terminators with their presence.
-func (s *Server) listTerminators(snapshot *store.Snapshot) []*apiv1.TerminatorStatus {
+func (s *Server) listTerminators(view *diagnosis.View) []*apiv1.TerminatorStatus {
+	snapshot := view.Snapshot
 	type key struct {
 		service  ids.Service
 		host     ids.Identity
@@ -113,6 +132,7 @@ func (s *Server) listTerminators(snapshot *store.Snapshot) []*apiv1.TerminatorSt
 		}
 		if status := byKey[k]; status != nil {
 			status.Online = status.Online || presence.Online && presence.Allowed
+			status.CutOff = status.Online && view.Topology().Routers[k.router].GetHealth() == apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
 		}
 	}
 	return terminators

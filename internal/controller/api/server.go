@@ -43,15 +43,19 @@ type Server struct {
 	Audit           *audit.Log
 	History         *console.History
 	Devices         *presence.Table
+	Mismatches      *Mismatches
 	// ObserveRequest is called after each unary request.
 	ObserveRequest func(procedure string, err error, duration time.Duration)
 
 	admission admission
+	members   memberHistory
 }
 
 // NewHandler returns the routes of the TLS listener. Each request's context
 // must derive from WithCaller.
-func (s *Server) NewHandler() http.Handler { return applyRules(s.newRoutes(), onNetwork) }
+func (s *Server) NewHandler() http.Handler {
+	return s.observeCertificates(applyRules(s.newRoutes(), onNetwork))
+}
 
 func (s *Server) newRoutes() *http.ServeMux {
 	mux := http.NewServeMux()

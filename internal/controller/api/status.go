@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/consensus"
+	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/version"
@@ -27,12 +29,43 @@ var suspensionNames = map[peerv1.Suspension]string{
 
 // GetStatus implements ClusterService.
 func (s *Server) GetStatus(ctx context.Context, _ *apiv1.GetStatusRequest) (*apiv1.ClusterStatus, error) {
-	if _, err := s.authorizeAdmin(ctx, lease.ClusterStatus); err != nil {
+	caller, err := s.authorizeOperator(ctx, lease.ClusterStatus)
+	if err != nil {
 		return nil, err
 	}
-	status := s.BuildStatus()
-	status.Outage, _ = s.ReadView().DescribeOutage()
+	status, view := s.BuildStatus(), s.ReadView()
+	status.Outage, _ = view.DescribeOutage()
+	status.Warnings = append(status.Warnings, view.ListWarnings()...)
+	status.NextStep = adviseRepair(status)
+	if caller.actor != nil {
+		status.Caller, status.CallerRole = caller.Name, view.Snapshot.ResolvePermission(caller.actor).String()
+	}
 	return status, nil
+}
+
+// adviseRepair returns ClusterStatus.next_step.
+func adviseRepair(status *apiv1.ClusterStatus) string {
+	const addCommand = "`holdfast cluster add --member NAME,REGION,HOST:PORT --root-key FILE --out DIR`"
+	var lost []string
+	for _, member := range status.Members {
+		if !member.Reachable && !member.RemovalPending {
+			lost = append(lost, member.Name)
+		}
+	}
+	switch {
+	case !status.Quorum:
+		return ""
+	case len(lost) > 0:
+		restart := "Start them again"
+		if status.ClusterEpoch > 0 {
+			restart += " (with an empty data directory, if a recovery excluded them)"
+		}
+		return fmt.Sprintf("Unreachable: %s. %s, or replace the lost controllers: for each, run %s with its name, and %s.",
+			strings.Join(lost, ", "), restart, diagnosis.FormatCommand("cluster remove %s", lost[0]), addCommand)
+	case status.ClusterEpoch > 0 && status.FailureTolerance == 0 && int(status.NextControllerId) > len(status.Members)+1:
+		return "To survive another failure, replace the lost controllers with " + addCommand + "."
+	}
+	return ""
 }
 
 // BuildStatus returns this controller's view of the cluster.
@@ -68,7 +101,7 @@ func (s *Server) BuildStatus() *apiv1.ClusterStatus {
 		status.Members = append(status.Members, described)
 	}
 	status.ProviderWarnings = s.ListProviderWarnings()
-	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.Gateway.ListWarnings(), status.ProviderWarnings)
+	status.Warnings = slices.Concat(listWarnings(status, raft.DiskStalled), listConsensusWarnings(raft), s.Gateway.ListWarnings(), s.Mismatches.ListWarnings(), status.ProviderWarnings)
 	return status
 }
 
@@ -126,7 +159,7 @@ func listConsensusWarnings(raft consensus.Status) []string {
 		switch {
 		case member.Suspension == peerv1.Suspension_SUSPENSION_UNVERIFIED_DISK:
 			warn("controller %s has restarted and does not vote, because no witness vouches that its disk is current: start more controllers, "+
-				"or run `cluster trust-disk` on its host if the disk was not restored from a copy", member.Name)
+				"or run `holdfast cluster trust-disk --data-dir DIR` on its host if the disk was not restored from a copy", member.Name)
 		case member.Suspension == peerv1.Suspension_SUSPENSION_DIVERGED && raft.Divergence == "":
 			warn("controller %s has stopped, because its committed history differs from another controller's: ask it for its status", member.Name)
 		case member.RemovalPending:
@@ -137,7 +170,7 @@ func listConsensusWarnings(raft consensus.Status) []string {
 		warn("cluster time cannot start, because no router knows it and no two wall clocks agree: correct the clocks, or start another controller")
 	}
 	if offset := raft.TimeOffset.Round(time.Second); offset <= -maxTimeOffset {
-		warn("cluster time is %s behind the controllers' wall clocks, so ID tokens are judged wrongly: run `cluster step-time`", -offset)
+		warn("cluster time is %s behind the controllers' wall clocks, so ID tokens are judged wrongly: run `holdfast cluster step-time`", -offset)
 	} else if offset >= maxTimeOffset {
 		warn("cluster time is %s ahead of the controllers' wall clocks, so ID tokens are judged wrongly: check the clocks", offset)
 	}

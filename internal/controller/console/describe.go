@@ -11,11 +11,11 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// DescribeIdentity explains a dial of serviceName, which may be empty, and lists what policies grant.
-func DescribeIdentity(view *diagnosis.View, identity *apiv1.Identity, serviceName string) *apiv1.IdentityDescription {
-	description := &apiv1.IdentityDescription{Index: view.Snapshot.Index(), Identity: identity, Explanation: view.Explain(identity.Name, serviceName)}
-	description.DialGrants, description.DialGrantCount = truncateList(listGrants(view, apiv1.Action_ACTION_DIAL, ids.Identity(identity.Id)))
-	description.BindGrants, description.BindGrantCount = truncateList(listGrants(view, apiv1.Action_ACTION_BIND, ids.Identity(identity.Id)))
+// DescribeIdentity explains a dial of the request's service, and lists what policies grant.
+func DescribeIdentity(view *diagnosis.View, identity *apiv1.Identity, request *apiv1.DescribeIdentityRequest) *apiv1.IdentityDescription {
+	description := &apiv1.IdentityDescription{Index: view.Snapshot.Index(), Identity: identity, Explanation: view.Explain(identity.Name, request.Service)}
+	description.DialGrants, description.DialGrantCount = selectPage(listGrants(view, apiv1.Action_ACTION_DIAL, ids.Identity(identity.Id)), request.Offsets["dialGrants"])
+	description.BindGrants, description.BindGrantCount = selectPage(listGrants(view, apiv1.Action_ACTION_BIND, ids.Identity(identity.Id)), request.Offsets["bindGrants"])
 	return description
 }
 
@@ -23,7 +23,6 @@ func listGrants(view *diagnosis.View, action apiv1.Action, identity ids.Identity
 	for service := range view.Snapshot.Services() {
 		id := ids.Service(service.Id)
 		if policies := view.Snapshot.ListGrantingPolicies(action, identity, id); len(policies) > 0 {
-			policies, _ = truncateList(policies)
 			grants = append(grants, &apiv1.Grant{Service: service.Name, Policies: policies, State: view.ReadServiceState(id)})
 		}
 	}
@@ -31,16 +30,16 @@ func listGrants(view *diagnosis.View, action apiv1.Action, identity ids.Identity
 }
 
 // DescribeService scans all identities to count the service's clients.
-func DescribeService(view *diagnosis.View, service *apiv1.Service) *apiv1.ServiceDescription {
+func DescribeService(view *diagnosis.View, service *apiv1.Service, offsets map[string]uint32) *apiv1.ServiceDescription {
 	snapshot, id := view.Snapshot, ids.Service(service.Id)
 	counts := view.CountHosts(id)
 	description := &apiv1.ServiceDescription{
 		Index: snapshot.Index(), Controller: view.Controller(), Service: service, State: view.ReadServiceState(id),
-		Hosts: view.DescribeHosts(id, maxListedCount), HostCount: uint32(counts.Total), OnlineHostCount: uint32(counts.Online),
+		Hosts: view.DescribeHosts(id, int(offsets["hosts"]), pageLength), HostCount: uint32(counts.Total), OnlineHostCount: uint32(counts.Reachable),
 	}
 	var policyNames []string
-	policyNames, description.PolicyCount = truncateList(slices.Concat(
-		snapshot.ListServicePolicies(apiv1.Action_ACTION_BIND, id), snapshot.ListServicePolicies(apiv1.Action_ACTION_DIAL, id)))
+	policyNames, description.PolicyCount = selectPage(slices.Concat(
+		snapshot.ListServicePolicies(apiv1.Action_ACTION_BIND, id), snapshot.ListServicePolicies(apiv1.Action_ACTION_DIAL, id)), offsets["policies"])
 	for _, name := range policyNames {
 		description.Policies = append(description.Policies, snapshot.Get(apiv1.Kind_KIND_POLICY, name).GetPolicy())
 	}
@@ -49,19 +48,17 @@ func DescribeService(view *diagnosis.View, service *apiv1.Service) *apiv1.Servic
 			description.ClientCount++
 		}
 	}
+	description.Verdict = view.JudgeService(id, description.ClientCount)
 	return description
 }
 
-// DescribeRouter lists the devices whose names sort after afterName.
-func DescribeRouter(view *diagnosis.View, router *apiv1.Router, afterName string) *apiv1.RouterDescription {
+// DescribeRouter lists the devices whose names sort after request.After.
+func DescribeRouter(view *diagnosis.View, router *apiv1.Router, request *apiv1.DescribeRouterRequest) *apiv1.RouterDescription {
 	topology, id := view.Topology(), ids.Router(router.Id)
 	description := &apiv1.RouterDescription{
-		Index: view.Snapshot.Index(), Controller: view.Controller(), Status: view.DescribeRouter(router), Summary: topology.Routers[id],
+		Index: view.Snapshot.Index(), Controller: view.Controller(), Status: view.DescribeRouter(router), Summary: topology.Routers[id], Verdict: view.JudgeRouter(id),
 	}
-	if slices.Contains(topology.Offline, id) || slices.Contains(topology.Isolated, id) {
-		view.CountDevices()
-	}
-	description.Devices, description.DevicesTruncated = view.ListDevices(&apiv1.ListDevicesRequest{Router: router.Name, After: afterName, Limit: maxListedCount})
+	description.Devices, description.DevicesTruncated = view.ListDevices(&apiv1.ListDevicesRequest{Router: router.Name, After: request.After, Limit: pageLength})
 
 	var links []*apiv1.LinkStatus
 	for _, link := range topology.Links {
@@ -72,7 +69,7 @@ func DescribeRouter(view *diagnosis.View, router *apiv1.Router, afterName string
 	slices.SortFunc(links, func(a, b *apiv1.LinkStatus) int {
 		return cmp.Or(ordered.CompareBools(a.Up, b.Up), strings.Compare(a.Name, b.Name))
 	})
-	description.Links, description.LinkCount = truncateList(links)
+	description.Links, description.LinkCount = selectPage(links, request.Offsets["links"])
 
 	var services []*apiv1.Grant
 	for service := range view.Snapshot.Services() {
@@ -81,6 +78,6 @@ func DescribeRouter(view *diagnosis.View, router *apiv1.Router, afterName string
 		}
 	}
 	slices.SortStableFunc(services, func(a, b *apiv1.Grant) int { return cmp.Compare(b.State, a.State) })
-	description.Services, description.ServiceCount = truncateList(services)
+	description.Services, description.ServiceCount = selectPage(services, request.Offsets["services"])
 	return description
 }

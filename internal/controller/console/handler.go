@@ -1,4 +1,4 @@
-// Package console implements the read-only web console: its page, and the
+// Package console implements the web console: its page, and the
 // history, network summary and search behind it. Its callers authorize requests.
 package console
 
@@ -40,6 +40,7 @@ func NewHandler(service apiv1connect.ConsoleServiceHandler, getStatus func(conte
 	mux.Handle("GET "+Path+"data/service", newDataHandler(service.DescribeService))
 	mux.Handle("GET "+Path+"data/router", newDataHandler(service.DescribeRouter))
 	mux.Handle("GET "+Path+"data/events", newDataHandler(service.ListEvents))
+	mux.Handle("GET "+Path+"data/callers", newDataHandler(service.ListCallers))
 	mux.HandleFunc("GET "+Path+"{$}", serveFile)
 	mux.HandleFunc("GET "+Path+"{file}", serveFile)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -52,6 +53,26 @@ func NewHandler(service apiv1connect.ConsoleServiceHandler, getStatus func(conte
 		header.Set("Cache-Control", "no-store")
 		mux.ServeHTTP(writer, request)
 	})
+}
+
+// Blocker changes whether an identity is blocked. *apiclient.Client is one.
+type Blocker interface {
+	Block(ctx context.Context, identity string) (*apiv1.BlockResponse, error)
+	Unblock(ctx context.Context, identity string) (*apiv1.ApplyResponse, error)
+}
+
+// AddActions adds the routes that have an effect to next. They take a BlockRequest as the data routes
+// take theirs, by POST only, and refuse a request that a page of another origin has caused.
+func AddActions(next http.Handler, blocker Blocker) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.Handle("POST "+Path+"data/block", newDataHandler(func(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.BlockResponse, error) {
+		return blocker.Block(ctx, request.Identity)
+	}))
+	mux.Handle("POST "+Path+"data/unblock", newDataHandler(func(ctx context.Context, request *apiv1.BlockRequest) (*apiv1.ApplyResponse, error) {
+		return blocker.Unblock(ctx, request.Identity)
+	}))
+	return http.NewCrossOriginProtection().Handler(mux)
 }
 
 func serveFile(writer http.ResponseWriter, request *http.Request) {

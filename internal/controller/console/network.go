@@ -14,7 +14,7 @@ import (
 
 const (
 	maxRegionCount      = 12
-	maxListedCount      = 100
+	pageLength          = 100
 	maxSummaryHostCount = 3
 	mergedRegionName    = "other regions"
 )
@@ -26,7 +26,7 @@ var severities = map[apiv1.RouterHealth]int{
 }
 
 // SummarizeNetwork aggregates edge routers and links by region, and lists what is faulty.
-func SummarizeNetwork(view *diagnosis.View) *apiv1.NetworkSummary {
+func SummarizeNetwork(view *diagnosis.View, offsets map[string]uint32) *apiv1.NetworkSummary {
 	snapshot, topology := view.Snapshot, view.Topology()
 	summary := &apiv1.NetworkSummary{
 		Index: snapshot.Index(), Controller: view.Controller(), Connectivity: view.SummarizeConnectivity(),
@@ -56,9 +56,10 @@ func SummarizeNetwork(view *diagnosis.View) *apiv1.NetworkSummary {
 		return cmp.Or(ordered.CompareBools(b.Transit, a.Transit), cmp.Compare(severities[b.Health], severities[a.Health]),
 			cmp.Compare(b.AffectedDeviceCount, a.AffectedDeviceCount))
 	})
-	summary.FaultyRouters, summary.FaultyRouterCount = truncateList(faulty)
-	summary.UnenrolledRouters, summary.UnenrolledRouterCount = truncateList(unenrolled)
-	addServices(summary, view)
+	summary.FaultyRouters, summary.FaultyRouterCount = selectPage(faulty, offsets["faultyRouters"])
+	summary.UnenrolledRouters, summary.UnenrolledRouterCount = selectPage(unenrolled, offsets["unenrolledRouters"])
+	addServices(summary, view, offsets)
+	summary.Verdict = diagnosis.JudgeNetwork(summary)
 	return summary
 }
 
@@ -132,25 +133,27 @@ func addRouter(region *apiv1.RegionSummary, router *apiv1.RouterSummary, deviceC
 	}
 }
 
-func addServices(summary *apiv1.NetworkSummary, view *diagnosis.View) {
-	var unhosted []string
+func addServices(summary *apiv1.NetworkSummary, view *diagnosis.View, offsets map[string]uint32) {
+	byState := map[apiv1.ServiceState][]string{}
 	for service := range view.Snapshot.Services() {
-		id := ids.Service(service.Id)
-		switch view.ReadServiceState(id) {
-		case apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED:
-			unhosted = append(unhosted, service.Name)
-		case apiv1.ServiceState_SERVICE_STATE_OFFLINE:
-			if summary.OfflineServiceCount++; summary.OfflineServiceCount <= maxListedCount {
-				summary.OfflineServices = append(summary.OfflineServices, &apiv1.OfflineService{
-					Name: service.Name, TerminatorCount: uint32(view.CountHosts(id).Terminators), Hosts: view.DescribeHosts(id, maxSummaryHostCount),
-				})
-			}
-		default:
-		}
+		state := view.ReadServiceState(ids.Service(service.Id))
+		byState[state] = append(byState[state], service.Name)
 	}
-	summary.UnhostedServices, summary.UnhostedServiceCount = truncateList(unhosted)
+	summary.UnhostedServices, summary.UnhostedServiceCount = selectPage(byState[apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED], offsets["unhostedServices"])
+	var offline []string
+	offline, summary.OfflineServiceCount = selectPage(byState[apiv1.ServiceState_SERVICE_STATE_OFFLINE], offsets["offlineServices"])
+	for _, name := range offline {
+		id := ids.Service(view.Snapshot.ServiceByName(name).Id)
+		counts := view.CountHosts(id)
+		summary.OfflineServices = append(summary.OfflineServices, &apiv1.OfflineService{
+			Name: name, TerminatorCount: uint32(counts.Terminators), HostCount: uint32(counts.Total), Hosts: view.DescribeHosts(id, 0, maxSummaryHostCount),
+		})
+	}
 }
 
-func truncateList[Item any](items []Item) (listed []Item, totalCount uint32) {
-	return items[:min(len(items), maxListedCount)], uint32(len(items))
+// selectPage returns up to pageLength items from offset on, and the number of all.
+func selectPage[Item any](items []Item, offset uint32) (page []Item, totalCount uint32) {
+	totalCount = uint32(len(items))
+	page = items[min(offset, totalCount):]
+	return page[:min(len(page), pageLength)], totalCount
 }

@@ -77,12 +77,12 @@ func TestSummarizeNetwork(t *testing.T) {
 			{From: 1, To: 2, Up: true, RoundTrip: 60 * time.Millisecond}, {From: 3, To: 1, Up: true}, {From: 3, To: 2, Up: true, RoundTrip: 70 * time.Millisecond},
 			{From: 4, To: 1, Up: true}, {From: 4, To: 2}, {From: 5, To: 2}, {From: 6, To: 2}, {From: deletedRouter, To: 1},
 		},
-	}))
+	}), nil)
 	describeTransit := func(region string) []*apiv1.RouterSummary {
-		return []*apiv1.RouterSummary{{Name: "transit-" + region, Region: region, Transit: true, Health: apiv1.RouterHealth_ROUTER_HEALTH_ONLINE, LinkCount: 1, UpLinkCount: 1}}
+		return []*apiv1.RouterSummary{{Name: "transit-" + region, Region: region, Transit: true, State: "online", Health: apiv1.RouterHealth_ROUTER_HEALTH_ONLINE, LinkCount: 1, UpLinkCount: 1}}
 	}
 	describeOffline := func(service, terminator, target, detail string) *apiv1.OfflineService {
-		return &apiv1.OfflineService{Name: service, TerminatorCount: 1, Hosts: []*apiv1.ServiceHost{{Name: terminator, Target: target, Routers: []string{"a-online"}, Detail: detail}}}
+		return &apiv1.OfflineService{Name: service, TerminatorCount: 1, HostCount: 1, Hosts: []*apiv1.ServiceHost{{Name: terminator, Target: target, Routers: []string{"a-online"}, Detail: detail}}}
 	}
 	expected := &apiv1.NetworkSummary{
 		Index: 1, Controller: "c1", ServiceCount: 4, OfflineServiceCount: 2, FaultyRouterCount: 3,
@@ -96,15 +96,18 @@ func TestSummarizeNetwork(t *testing.T) {
 		},
 		Links: []*apiv1.RegionLink{{From: 0, To: 1, LinkCount: 3, UpLinkCount: 2, RoundTripUs: 60_000}},
 		FaultyRouters: []*apiv1.RouterSummary{
-			{Name: "c-offline", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE, LinkCount: 1},
-			{Name: "b-isolated", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, LinkCount: 1},
-			{Name: "b-degraded", Region: "east", Health: apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED, LinkCount: 2, UpLinkCount: 1},
+			{Name: "c-offline", State: "offline", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE, LinkCount: 1},
+			{Name: "b-isolated", State: "cut off", Region: "west", Health: apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, LinkCount: 1},
+			{Name: "b-degraded", State: "degraded", Region: "east", Health: apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED, LinkCount: 2, UpLinkCount: 1},
 		},
 		OfflineServices: []*apiv1.OfflineService{
 			describeOffline("disabled", "t2", "a:1", "terminator t2 is disabled"),
 			describeOffline("offline", "t3", "b:1", "terminator t3 is down: its target b:1 does not answer router a-online"),
 		},
 		UnhostedServices: []string{"unhosted"}, UnhostedServiceCount: 1, UnenrolledRouters: []string{"unenrolled"}, UnenrolledRouterCount: 1,
+	}
+	expected.Verdict = &apiv1.Verdict{
+		Severity: apiv1.Severity_SEVERITY_WARNING, Headline: "Devices can connect, but 2 services are offline", Detail: expected.Connectivity.Summary, NextStep: actual.Connectivity.NextStep,
 	}
 	actual.Connectivity.NextStep = ""
 	for _, service := range actual.OfflineServices {
@@ -133,7 +136,7 @@ func buildFleet(t testing.TB, regionCount int) (snapshot *store.Snapshot, links 
 func TestSummaryIsBoundedAndCountsEveryRouter(t *testing.T) {
 	for _, regionCount := range []int{3, maxRegionCount, maxRegionCount + 1, 500} {
 		snapshot, links := buildFleet(t, regionCount)
-		summary, routerCount := SummarizeNetwork(newView(snapshot, fakeNetwork{links: links})), 0
+		summary, routerCount := SummarizeNetwork(newView(snapshot, fakeNetwork{links: links}), nil), 0
 		for _, region := range summary.Regions {
 			routerCount += len(region.TransitRouters) + int(region.OfflineEdgeCount)
 		}
@@ -149,6 +152,6 @@ func TestSummaryIsBoundedAndCountsEveryRouter(t *testing.T) {
 func BenchmarkSummarizeNetwork(b *testing.B) {
 	snapshot, links := buildFleet(b, 3)
 	for b.Loop() {
-		SummarizeNetwork(newView(snapshot, fakeNetwork{links: links}))
+		SummarizeNetwork(newView(snapshot, fakeNetwork{links: links}), nil)
 	}
 }

@@ -27,8 +27,10 @@ func TestSearch(t *testing.T) {
 	snapshot := buildSnapshot(t,
 		&apiv1.Identity{Id: 1, Name: "Dock-Scanner", Attributes: []string{"site-1"}}, &apiv1.Identity{Id: 1 << 20, Name: "printer", Attributes: []string{"dock"}},
 		&apiv1.Service{Id: 1, Name: "dock-api"}, &apiv1.Service{Id: 2, Name: "wms", Attributes: []string{"site-1"}, Addresses: []string{"stock.example"}},
-		&apiv1.Router{Name: "edge-dock"}, newRouter(9, "gate", "east", false))
-	network := fakeNetwork{terminators: []routing.TerminatorStatus{{Service: 2, Host: 1 << 20, Online: true, Allowed: true}}}
+		&apiv1.Router{Name: "edge-dock"}, newRouter(9, "gate", "east", false), newRouter(10, "hub", "west", false))
+	network := fakeNetwork{
+		routers: []routing.RouterStatus{{ID: 10, Alive: true}}, terminators: []routing.TerminatorStatus{{Service: 2, Host: 1 << 20, Router: 10, Online: true, Allowed: true}},
+	}
 	for query, expected := range map[string][]string{
 		"DOCK":         {"printer[not enrolled]", "Dock-Scanner[blocked,not enrolled]", "dock-api[never hosted]", "edge-dock[not enrolled]"},
 		"east":         {"gate[offline]"},
@@ -37,7 +39,7 @@ func TestSearch(t *testing.T) {
 		"wms":          {"wms[]"},
 		".*":           nil,
 	} {
-		response, err := Search(newView(snapshot, network), query)
+		response, err := Search(newView(snapshot, network), &apiv1.SearchRequest{Query: query})
 		var actual []string
 		for _, group := range response.GetGroups() {
 			for _, match := range group.Matches {
@@ -50,25 +52,32 @@ func TestSearch(t *testing.T) {
 	}
 }
 
-func TestSearchCountsAllMatchesAndListsShortest(t *testing.T) {
-	response, err := Search(newView(buildSnapshot(t, listScanners(500)...), fakeNetwork{}), "scanner")
-	if err != nil {
-		t.Fatal(err)
-	}
-	group := response.Groups[0]
-	if group.MatchCount != 500 || len(group.Matches) != maxMatchCount {
-		t.Fatalf("%d of %d matches are listed, expected %d of 500", len(group.Matches), group.MatchCount, maxMatchCount)
-	}
-	for index, match := range group.Matches {
-		if expected := fmt.Sprintf("scanner-%d", index+1); match.Name != expected {
-			t.Errorf("match %d = %q, expected %q", index, match.Name, expected)
+func TestSearchPagesThroughAllMatchesShortestFirst(t *testing.T) {
+	const matchCount = 450
+	view := newView(buildSnapshot(t, listScanners(matchCount)...), fakeNetwork{})
+	for _, query := range []string{"scanner", ""} {
+		var listedCount uint32
+		for range matchCount/pageLength + 2 {
+			response, err := Search(view, &apiv1.SearchRequest{Query: query, Offsets: map[string]uint32{"KIND_IDENTITY": listedCount}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			group := response.Groups[0]
+			if group.MatchCount != matchCount || len(group.Matches) != min(pageLength, int(matchCount-listedCount)) {
+				t.Fatalf("query=%q offset=%d: %d of %d matches are listed", query, listedCount, len(group.Matches), group.MatchCount)
+			}
+			for _, match := range group.Matches {
+				if listedCount++; match.Name != fmt.Sprintf("scanner-%d", listedCount) {
+					t.Fatalf("query=%q: match %d = %q", query, listedCount, match.Name)
+				}
+			}
 		}
 	}
 }
 
 func TestSearchRefusesInvalidQuery(t *testing.T) {
-	for _, query := range []string{"", " ", strings.Repeat("a", maxQuerySize+1), strings.Repeat("a ", maxTermCount+1)} {
-		if _, err := Search(newView(store.Empty(), fakeNetwork{}), query); !errors.Is(err, apierror.InvalidArgument) {
+	for _, query := range []string{strings.Repeat("a", maxQuerySize+1), strings.Repeat("a ", maxTermCount+1)} {
+		if _, err := Search(newView(store.Empty(), fakeNetwork{}), &apiv1.SearchRequest{Query: query}); !errors.Is(err, apierror.InvalidArgument) {
 			t.Errorf("query %q: error = %v, expected INVALID_ARGUMENT", query, err)
 		}
 	}
@@ -79,7 +88,7 @@ func BenchmarkSearch(b *testing.B) {
 	for _, query := range []string{"scanner-123456", "scanner", "handheld site-12", "absent"} {
 		b.Run(query, func(b *testing.B) {
 			for b.Loop() {
-				if _, err := Search(newView(snapshot, fakeNetwork{}), query); err != nil {
+				if _, err := Search(newView(snapshot, fakeNetwork{}), &apiv1.SearchRequest{Query: query}); err != nil {
 					b.Fatal(err)
 				}
 			}

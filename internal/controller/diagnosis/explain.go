@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
@@ -24,19 +25,29 @@ type explainer struct {
 	service ids.Service
 	// routers are those that the identity may use, and that are online.
 	routers []ids.Router
+	// grantCount is the number of services that the identity may dial, once checkServices has tried them.
+	grantCount int
 }
 
-// Explain tells why the named identity can or cannot connect to the named service, which may be empty.
-func (v *View) Explain(identityName, serviceName string) *apiv1.ExplainResponse {
+const noPolicyStep = "An admin can give the identity an attribute that a dial policy of the service selects, or apply a new policy. That needs quorum."
+
+// Explain tells why the named identity can or cannot connect to target: a service's name, a destination, or "" for all of its services.
+func (v *View) Explain(identityName, target string) *apiv1.ExplainResponse {
+	serviceName := v.resolveService(identityName, target)
 	verdict := v.State.Explain(identityName, serviceName)
 	response := &apiv1.ExplainResponse{Index: v.Snapshot.Index(), Controller: v.controller, Policies: verdict.Policies, Connectable: true}
 	e := &explainer{View: v, response: response, service: verdict.Service}
+	defer func() { response.Verdict = e.judgeExplanation() }()
+	response.Service = v.Snapshot.Service(e.service).GetName()
 	var exists bool
 	if e.identity, exists = v.Snapshot.IdentityByName(identityName); exists {
 		e.device = v.ReadDevice(&e.identity)
 		response.Device = v.describeDevice(identityName, &e.device)
 	}
 	if missing := verdict.Missing; missing != nil {
+		if missing.Name == "service" && strings.Contains(target, ":") {
+			missing.Detail = fmt.Sprintf("no service has the name or covers the destination %.256q", target)
+		}
 		e.fail(missing.Name, "unknown_"+missing.Name, missing.Detail, "Check the spelling. The console's search finds a name by any part of it.")
 		return response
 	}
@@ -51,6 +62,7 @@ func (v *View) Explain(identityName, serviceName string) *apiv1.ExplainResponse 
 	e.checkSession()
 	if e.service == 0 {
 		e.checkUplinks()
+		e.checkServices()
 	} else {
 		e.checkPath(e.checkHosts())
 	}
@@ -72,11 +84,12 @@ func (e *explainer) fail(name, cause, detail, nextStep string) {
 }
 
 func formatUnblockStep(name string) string {
-	return fmt.Sprintf("`holdfast audit --type block --subject %[1]s --no-follow` shows who blocked it. `holdfast unblock %[1]s` lifts the block, and needs quorum.", name)
+	return fmt.Sprintf("%s shows who blocked it. %s lifts the block, and needs quorum.",
+		FormatCommand("audit --type block --subject %s --no-follow", name), FormatCommand("unblock %s", name))
 }
 
 func formatEnrollStep(name string) string {
-	return fmt.Sprintf("Create a token with `holdfast enrollment create --for %s`, which needs quorum, and enroll the device with it.", name)
+	return fmt.Sprintf("Create a token with %s, which needs quorum, and enroll the device with it.", FormatCommand("enrollment create --for %s", name))
 }
 
 func (e *explainer) checkConfiguration(verdict *decision.Explanation) {
@@ -95,8 +108,7 @@ func (e *explainer) checkConfiguration(verdict *decision.Explanation) {
 	case verdict.Policy.Passed:
 		e.pass("policy", verdict.Policy.Detail)
 	default:
-		e.fail("policy", "no_policy", verdict.Policy.Detail,
-			"An admin can give the identity an attribute that one of the service's dial policies selects, or apply a new policy. That needs quorum.")
+		e.fail("policy", "no_policy", verdict.Policy.Detail, noPolicyStep)
 	}
 }
 
@@ -128,8 +140,8 @@ func (v *View) describeOfflineRouters(routers []ids.Router) string {
 }
 
 func (v *View) formatSiteStep(routers []ids.Router) string {
-	return fmt.Sprintf("Check the power and the uplink of %s. `holdfast get devices --router %s` lists the devices there.",
-		v.formatRouters(routers), v.Snapshot.FormatRouterName(routers[0]))
+	return fmt.Sprintf("Check the power and the uplink of %s. %s lists the devices there.",
+		v.formatRouters(routers), FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0])))
 }
 
 // isLostWithRouter reports whether device went offline together with its last router.

@@ -30,6 +30,21 @@ type host struct {
 
 func (h *host) isOnline() bool { return len(h.onlineRouters) > 0 && !h.isDisabled }
 
+// isReachable holds for an online host that other sites have a path to.
+func (v *View) isReachable(found *host) bool {
+	return found.isOnline() && containsAny(v.Topology().core, found.onlineRouters)
+}
+
+// listHostingRouters returns the routers through which other sites reach service now, perhaps with duplicates.
+func (v *View) listHostingRouters(service ids.Service) (routers []ids.Router) {
+	for _, found := range v.listHosts(service) {
+		if found.isOnline() {
+			routers = append(routers, found.onlineRouters...)
+		}
+	}
+	return slices.DeleteFunc(routers, func(router ids.Router) bool { return !v.Topology().core[router] })
+}
+
 func appendUnique(routers []ids.Router, router ids.Router) []ids.Router {
 	if slices.Contains(routers, router) {
 		return routers
@@ -87,19 +102,19 @@ func (v *View) indexHosts() {
 	}
 }
 
-// ReadServiceState says whether service has a host that takes new circuits.
+// ReadServiceState says whether service has a host that takes new circuits from other sites.
 func (v *View) ReadServiceState(service ids.Service) apiv1.ServiceState {
 	switch hosts := v.listHosts(service); {
 	case len(hosts) == 0:
 		return apiv1.ServiceState_SERVICE_STATE_NEVER_HOSTED
-	case slices.ContainsFunc(hosts, (*host).isOnline):
+	case slices.ContainsFunc(hosts, v.isReachable):
 		return apiv1.ServiceState_SERVICE_STATE_ONLINE
 	}
 	return apiv1.ServiceState_SERVICE_STATE_OFFLINE
 }
 
-// HostCounts describes the hosts of one service.
-type HostCounts struct{ Total, Online, Terminators int }
+// HostCounts describes the hosts of one service. Reachable omits those of Online whose routers are cut off.
+type HostCounts struct{ Total, Online, Reachable, Terminators int }
 
 // CountHosts counts the hosts that service has or has had.
 func (v *View) CountHosts(service ids.Service) (counts HostCounts) {
@@ -108,6 +123,9 @@ func (v *View) CountHosts(service ids.Service) (counts HostCounts) {
 		counts.Terminators += found.terminatorCount
 		if found.isOnline() {
 			counts.Online++
+		}
+		if v.isReachable(found) {
+			counts.Reachable++
 		}
 	}
 	return counts
@@ -118,18 +136,18 @@ func (v *View) IsHostedThrough(service ids.Service, router ids.Router) bool {
 	return slices.ContainsFunc(v.listHosts(service), func(found *host) bool { return slices.Contains(found.routers, router) })
 }
 
-// DescribeHosts returns the first limit hosts of service: those that are offline first, then by name.
-func (v *View) DescribeHosts(service ids.Service, limit int) (described []*apiv1.ServiceHost) {
+// DescribeHosts returns up to limit hosts of service from offset on: those that are unreachable first, then by name.
+func (v *View) DescribeHosts(service ids.Service, offset, limit int) (described []*apiv1.ServiceHost) {
 	hosts := v.listHosts(service)
 	slices.SortFunc(hosts, func(a, b *host) int {
-		return cmp.Or(ordered.CompareBools(a.isOnline(), b.isOnline()), strings.Compare(v.formatHostName(a), v.formatHostName(b)))
+		return cmp.Or(ordered.CompareBools(v.isReachable(a), v.isReachable(b)), strings.Compare(v.formatHostName(a), v.formatHostName(b)))
 	})
-	for _, found := range hosts[:min(len(hosts), limit)] {
+	for _, found := range hosts[min(len(hosts), offset):min(len(hosts), offset+limit)] {
 		routers := found.routers
 		if found.isOnline() {
 			routers = found.onlineRouters
 		}
-		result := &apiv1.ServiceHost{Name: v.formatHostName(found), Routers: v.Snapshot.FormatRouterNames(routers), Online: found.isOnline()}
+		result := &apiv1.ServiceHost{Name: v.formatHostName(found), Routers: v.Snapshot.FormatRouterNames(routers), Online: v.isReachable(found)}
 		slices.Sort(result.Routers)
 		subject := "host " + result.Name
 		if found.terminator != nil {
@@ -150,8 +168,8 @@ func (v *View) formatHostName(found *host) string {
 
 func (v *View) judgeHost(found *host) (condition, nextStep string) {
 	switch {
-	case found.isOnline() && v.Topology().areIsolated(found.onlineRouters):
-		return "is online, but " + v.formatRoutersAre(found.onlineRouters) + " cut off from the transit routers", ""
+	case found.isOnline() && !v.isReachable(found):
+		return "is online, but " + v.formatRoutersAre(found.onlineRouters) + " cut off from the transit routers", v.formatSiteStep(found.onlineRouters)
 	case found.isOnline():
 		return "is online through " + v.formatRouters(found.onlineRouters), ""
 	case found.isDisabled:

@@ -9,23 +9,28 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// maxIngressCount bounds the routers from which one explanation looks for a path.
-const maxIngressCount = 64
+const (
+	// maxIngressCount bounds the routers from which one explanation looks for a path.
+	maxIngressCount = 64
+	neverHostedStep = "Run `holdfast host --service NAME --target HOST:PORT` with an identity that a bind policy selects, or have an admin apply a Terminator."
+)
 
 // checkHosts returns its step.
 func (e *explainer) checkHosts() *apiv1.ExplainStep {
 	counts := e.CountHosts(e.service)
-	hosts := e.DescribeHosts(e.service, maxNamedCount)
+	hosts := e.DescribeHosts(e.service, 0, maxNamedCount)
 	details := []string{fmt.Sprintf("%d of %s online", counts.Online, formatCount(counts.Total, "host"))}
 	for _, described := range hosts {
 		details = append(details, described.Detail)
+	}
+	if counts.Total > len(hosts) {
+		details = append(details, fmt.Sprintf("%s lists %d more", FormatCommand("get terminators"), counts.Total-len(hosts)))
 	}
 	switch detail := strings.Join(details, "; "); {
 	case counts.Online > 0:
 		e.pass("terminator", detail)
 	case counts.Total == 0:
-		e.fail("terminator", "never_hosted", "no terminator is online, and the service has never had a host",
-			"Run `holdfast host` with an identity that a bind policy selects, or have an admin apply a Terminator.")
+		e.fail("terminator", "never_hosted", "no terminator is online, and the service has never had a host", neverHostedStep)
 	default:
 		e.fail("terminator", "host_down", "no terminator is online: "+strings.Join(details[1:], "; "), hosts[0].NextStep)
 	}
@@ -51,14 +56,10 @@ func (e *explainer) checkPath(hostStep *apiv1.ExplainStep) {
 		e.fail("path", hostStep.Cause, "there is no host to route to", "")
 		return
 	}
-	var failure error
-	for _, ingress := range ingresses {
-		path, err := e.network.FindPath(ingress, e.service)
-		if err == nil {
-			e.pass("path", strings.Join(e.Snapshot.FormatRouterNames(path), " > "))
-			return
-		}
-		failure = err
+	path, failure := e.findPath(ingresses, e.service)
+	if failure == nil {
+		e.pass("path", strings.Join(e.Snapshot.FormatRouterNames(path), " > "))
+		return
 	}
 	if e.failIfCutOff(ingresses) {
 		return

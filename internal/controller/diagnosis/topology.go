@@ -12,9 +12,19 @@ import (
 )
 
 const (
-	routersDownStep = "Start the routers. If they run, check the network between them and the controllers."
-	transitDownStep = "Start a transit router, or restore the links to one: see `holdfast get routers` and `holdfast get links`."
+	// IncompatibleState is the state of an offline router that speaks another protocol version.
+	IncompatibleState = "incompatible version"
+	routersDownStep   = "Start the routers. If they run, check the network between them and the controllers."
+	transitDownStep   = "Start a transit router, or restore the links to one: see `holdfast get routers` and `holdfast get links`."
 )
+
+var healthStates = map[apiv1.RouterHealth]string{
+	apiv1.RouterHealth_ROUTER_HEALTH_ONLINE:       "online",
+	apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED:     "degraded",
+	apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:      "offline",
+	apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED:     "cut off",
+	apiv1.RouterHealth_ROUTER_HEALTH_NOT_ENROLLED: "not enrolled",
+}
 
 // Topology is the health of every router.
 type Topology struct {
@@ -25,6 +35,9 @@ type Topology struct {
 	// Offline and Isolated are in name order.
 	Offline, Isolated []ids.Router
 	UpLinkCount       int
+	// neighbors holds the links that are up, and core the result of findCore with no loss.
+	neighbors map[ids.Router][]ids.Router
+	core      map[ids.Router]bool
 }
 
 // Topology returns the same value at each call.
@@ -32,7 +45,7 @@ func (v *View) Topology() *Topology {
 	if v.topology != nil {
 		return v.topology
 	}
-	t := &Topology{Routers: map[ids.Router]*apiv1.RouterSummary{}}
+	t := &Topology{Routers: map[ids.Router]*apiv1.RouterSummary{}, neighbors: map[ids.Router][]ids.Router{}}
 	v.topology = t
 	for router := range v.Snapshot.Routers() {
 		id := ids.Router(router.Id)
@@ -45,19 +58,31 @@ func (v *View) Topology() *Topology {
 		}
 	}
 	t.Links = slices.DeleteFunc(v.network.ListLinks(), func(link routing.LinkStatus) bool { return t.Routers[link.From] == nil || t.Routers[link.To] == nil })
-	neighbors := map[ids.Router][]ids.Router{}
 	for _, link := range t.Links {
 		countUplink(t.Routers[link.From], t.Routers[link.To], link.Up)
 		countUplink(t.Routers[link.To], t.Routers[link.From], link.Up)
 		if link.Up {
 			t.UpLinkCount++
-			neighbors[link.From] = append(neighbors[link.From], link.To)
-			neighbors[link.To] = append(neighbors[link.To], link.From)
+			t.neighbors[link.From] = append(t.neighbors[link.From], link.To)
+			t.neighbors[link.To] = append(t.neighbors[link.To], link.From)
 		}
 	}
-	core := v.findLargestGroup(neighbors)
+	t.core = v.findCore(nil)
+	// A link to a router that is offline or cut off is that router's fault alone.
+	isDegraded := map[ids.Router]bool{}
+	for _, link := range t.Links {
+		if !link.Up && t.core[link.From] && t.core[link.To] {
+			isDegraded[link.From] = isDegraded[link.From] || t.Routers[link.To].Transit
+			isDegraded[link.To] = isDegraded[link.To] || t.Routers[link.From].Transit
+		}
+	}
 	for router := range v.Snapshot.Routers() {
-		t.judgeRouter(router, v.isAlive(ids.Router(router.Id)), core)
+		id := ids.Router(router.Id)
+		t.judgeRouter(router, v.isAlive(id), isDegraded[id])
+		summary := t.Routers[id]
+		if summary.State = healthStates[summary.Health]; summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE && v.devices.FindMismatch(id) != "" {
+			summary.State = IncompatibleState
+		}
 	}
 	return t
 }
@@ -74,22 +99,31 @@ func countUplink(router, peer *apiv1.RouterSummary, isUp bool) {
 	}
 }
 
-// findLargestGroup returns the greatest set of routers that linked transit routers join. An edge router forwards nothing.
-func (v *View) findLargestGroup(neighbors map[ids.Router][]ids.Router) (largest map[ids.Router]bool) {
-	isVisited := map[ids.Router]bool{}
+// findCore returns the greatest set of routers that linked transit routers join, without those in lost. An edge
+// router forwards nothing. A cluster with no transit router expects no link, so all of its online routers count.
+func (v *View) findCore(lost map[ids.Router]bool) map[ids.Router]bool {
+	t, largest, isVisited := v.topology, map[ids.Router]bool{}, map[ids.Router]bool{}
 	for router := range v.Snapshot.Routers() {
 		start := ids.Router(router.Id)
-		if !router.Transit || !v.isAlive(start) || isVisited[start] {
+		if !v.isAlive(start) || lost[start] || isVisited[start] {
+			continue
+		}
+		if t.TransitCount == 0 {
+			largest[start] = true
+		}
+		if !router.Transit {
 			continue
 		}
 		group := map[ids.Router]bool{start: true}
 		for queue := []ids.Router{start}; len(queue) > 0; queue = queue[1:] {
 			isVisited[queue[0]] = true
-			for _, neighbor := range neighbors[queue[0]] {
-				if !group[neighbor] && v.topology.Routers[neighbor].Transit {
+			for _, neighbor := range t.neighbors[queue[0]] {
+				if group[neighbor] || lost[neighbor] {
+					continue
+				}
+				if group[neighbor] = true; t.Routers[neighbor].Transit {
 					queue = append(queue, neighbor)
 				}
-				group[neighbor] = true
 			}
 		}
 		if len(group) > len(largest) {
@@ -99,7 +133,7 @@ func (v *View) findLargestGroup(neighbors map[ids.Router][]ids.Router) (largest 
 	return largest
 }
 
-func (t *Topology) judgeRouter(router *apiv1.Router, isAlive bool, core map[ids.Router]bool) {
+func (t *Topology) judgeRouter(router *apiv1.Router, isAlive, isDegraded bool) {
 	id := ids.Router(router.Id)
 	summary := t.Routers[id]
 	if len(router.PublicKey) == 0 {
@@ -112,11 +146,10 @@ func (t *Topology) judgeRouter(router *apiv1.Router, isAlive bool, core map[ids.
 		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE
 		t.Offline = append(t.Offline, id)
 		return
-	// Without transit routers, no link is expected.
-	case t.TransitCount > 0 && !core[id]:
+	case !t.core[id]:
 		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED
 		t.Isolated = append(t.Isolated, id)
-	case summary.UpLinkCount < summary.LinkCount:
+	case isDegraded:
 		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED
 	default:
 		summary.Health = apiv1.RouterHealth_ROUTER_HEALTH_ONLINE
@@ -192,7 +225,10 @@ func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
 	case hasOfflineEdge || len(t.Isolated) > 0 || summary.AffectedDeviceCount > 0:
 		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_PARTIAL
 		summary.Summary = formatSentence(v.DescribeRouterFaults() + ", which affects " + formatCount(int(summary.AffectedDeviceCount), "device"))
-		summary.NextStep = "Check the power and the uplink at those sites. `holdfast get devices --router NAME` lists a router's devices."
+		summary.NextStep = "Check the power and the uplink at those sites."
+		if faulty := slices.Concat(t.Isolated, t.Offline); len(faulty) > 0 {
+			summary.NextStep = v.formatSiteStep(faulty)
+		}
 	default:
 		summary.State = apiv1.ConnectivityState_CONNECTIVITY_STATE_WORKING
 	}
@@ -202,11 +238,14 @@ func (v *View) SummarizeConnectivity() *apiv1.Connectivity {
 // DescribeRouterFaults names the routers that are offline or isolated, or returns "".
 func (v *View) DescribeRouterFaults() string {
 	t := v.Topology()
+	isIncompatible := func(router ids.Router) bool { return t.Routers[router].State == IncompatibleState }
+	offline := slices.DeleteFunc(slices.Clone(t.Offline), isIncompatible)
+	incompatible := slices.DeleteFunc(slices.Clone(t.Offline), func(router ids.Router) bool { return !isIncompatible(router) })
 	var faults []string
 	for _, group := range []struct {
 		routers   []ids.Router
 		condition string
-	}{{t.Offline, "offline"}, {t.Isolated, "cut off from the transit routers"}} {
+	}{{offline, "offline"}, {incompatible, "of an " + IncompatibleState}, {t.Isolated, "cut off from the transit routers"}} {
 		if len(group.routers) > 0 {
 			faults = append(faults, v.formatRoutersAre(group.routers)+" "+group.condition)
 		}
@@ -224,5 +263,5 @@ func (v *View) formatRoutersAre(routers []ids.Router) string {
 
 // formatSentence requires text to start with a word in lower case.
 func formatSentence(text string) string {
-	return strings.ToUpper(text[:1]) + text[1:] + "."
+	return capitalize(text) + "."
 }

@@ -114,6 +114,7 @@ func (v *View) DescribeRouter(router *apiv1.Router) *apiv1.RouterStatus {
 	id := ids.Router(router.Id)
 	status := v.Routers[id]
 	return &apiv1.RouterStatus{
+		State: v.Topology().Routers[id].State, CpuPercent: status.CPUPercent, QueueDelayMs: status.QueueDelayMs,
 		Router: router, Online: status.Alive, Connected: status.Connected, Address: status.Address,
 		CircuitCount: status.CircuitCount, DeviceCount: status.DeviceCount,
 		Version: status.Version, LastSeenMs: v.devices.ReadRouterSeenMs(id, v.nowMs), DuplicateAddress: status.DuplicateAddress,
@@ -133,22 +134,19 @@ func (v *View) formatPastTime(timeMs int64) string {
 	return fmt.Sprintf("%s (%s ago)", time.UnixMilli(timeMs).UTC().Format(time.RFC3339), age.Round(time.Second))
 }
 
-// formatRouters returns "router a" or "routers a, b, c and 2 more".
 func (v *View) formatRouters(routers []ids.Router) string {
-	noun := "routers "
-	if len(routers) == 1 {
-		noun = "router "
-	}
-	names := v.Snapshot.FormatRouterNames(routers)
-	slices.Sort(names)
-	return noun + joinFirst(names, ", ")
+	return formatNames("router", slices.Sorted(slices.Values(v.Snapshot.FormatRouterNames(routers))))
 }
 
-func joinFirst(items []string, separator string) string {
-	if len(items) <= maxNamedCount {
-		return strings.Join(items, separator)
+// formatNames returns "router a" or "routers a, b, c and 2 more".
+func formatNames(noun string, names []string) string {
+	switch {
+	case len(names) == 1:
+		return noun + " " + names[0]
+	case len(names) <= maxNamedCount:
+		return noun + "s " + strings.Join(names, ", ")
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(items[:maxNamedCount], separator), len(items)-maxNamedCount)
+	return fmt.Sprintf("%ss %s and %d more", noun, strings.Join(names[:maxNamedCount], ", "), len(names)-maxNamedCount)
 }
 
 // formatCount returns "1 router" or "2 routers".

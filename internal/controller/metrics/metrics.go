@@ -11,8 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/controller/audit"
 	"github.com/wirrin-logistics/holdfast/internal/controller/diagnosis"
 	"github.com/wirrin-logistics/holdfast/internal/controller/gateway"
@@ -24,10 +26,11 @@ import (
 
 // Sources holds what a scrape reads. All are required.
 type Sources struct {
-	Gateway    *gateway.Gateway
-	Audit      *audit.Log
-	ReadStatus func() *apiv1.ClusterStatus
-	ReadView   func() *diagnosis.View
+	Gateway         *gateway.Gateway
+	Audit           *audit.Log
+	ReadStatus      func() *apiv1.ClusterStatus
+	ReadView        func() *diagnosis.View
+	ReadCredentials func() *pki.Credentials
 }
 
 // Registry holds one controller's metrics.
@@ -53,7 +56,7 @@ func New(sources Sources) *Registry {
 	for _, code := range []apierror.Code{0, apierror.NoQuorum, apierror.OutcomeUnknown} {
 		r.apiRequests.WithLabelValues("Apply", formatCode(code))
 	}
-	r.registry.MustRegister(r.apiRequests, r.apiDurations, collector{sources},
+	r.registry.MustRegister(r.apiRequests, r.apiDurations, collector{sources, &expiringCounter{scans: rate.Sometimes{Interval: expiringScanInterval}}},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return r
 }
@@ -80,7 +83,10 @@ func formatCode(code apierror.Code) string {
 }
 
 // collector is unchecked: it describes each metric when it emits it.
-type collector struct{ sources Sources }
+type collector struct {
+	sources  Sources
+	expiring *expiringCounter
+}
 
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
@@ -91,7 +97,8 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	view := c.sources.ReadView()
 	e.emitConfiguration(view.Snapshot)
 	e.emitRouters(view)
-	e.emitServices(view.Snapshot, c.sources.Gateway)
+	e.emitServices(view, c.sources.Gateway)
+	e.emitCertificates(view, c.sources.ReadCredentials(), c.expiring)
 	e.emit("build_info", "1, with the controller's release.", 1, prometheus.Labels{"version": version.Number})
 	stats := c.sources.Audit.Stats()
 	e.emit("audit_dropped_events_total", "Audit events that a subscriber or the audit file lost.", float64(stats.DropCount), nil)
@@ -195,8 +202,16 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 		connectionCount += status.DeviceCount
 		e.emitFlag("router_reachable", "1 if an enrolled router is online, and not cut off from the transit routers.",
 			status.Alive && router.Health != apiv1.RouterHealth_ROUTER_HEALTH_ISOLATED, prometheus.Labels{"router": router.Name, "region": router.Region})
+		labels := prometheus.Labels{"router": router.Name}
+		if status.Connected {
+			e.emit("router_cpu_percent", "CPU use of a connected router, as a share of the processors that it can use.", float64(status.CPUPercent), labels)
+			e.emit("router_queue_delay_ms", "How long input waits at a connected router.", float64(status.QueueDelayMs), labels)
+		}
+		if router.State == diagnosis.IncompatibleState {
+			e.emit("router_incompatible", "1 while a router speaks another protocol version. Otherwise absent.", 1, labels)
+		}
 		if status.DuplicateAddress != "" {
-			e.emit("router_duplicate", "1 while a second process uses a router's key. Otherwise absent.", 1, prometheus.Labels{"router": router.Name})
+			e.emit("router_duplicate", "1 while a second process uses a router's key. Otherwise absent.", 1, labels)
 		}
 	}
 	outage, _ := view.DescribeOutage()
@@ -207,14 +222,16 @@ func (e emitter) emitRouters(view *diagnosis.View) {
 	e.emit("device_connections", "Connections of devices to routers that are online.", float64(connectionCount), nil)
 }
 
-func (e emitter) emitServices(snapshot *store.Snapshot, network *gateway.Gateway) {
+func (e emitter) emitServices(view *diagnosis.View, network *gateway.Gateway) {
 	onlineTerminators := map[ids.Service]int{}
 	for _, terminator := range network.ListTerminators() {
 		if terminator.Online && terminator.Allowed {
 			onlineTerminators[terminator.Service]++
 		}
 	}
-	for service := range snapshot.Services() {
+	for service := range view.Snapshot.Services() {
+		e.emitFlag("service_reachable", "1 if a service has an online host that is not cut off from the transit routers.",
+			view.ReadServiceState(ids.Service(service.Id)) == apiv1.ServiceState_SERVICE_STATE_ONLINE, prometheus.Labels{"service": service.Name})
 		e.emit("service_terminators_online", "Online terminators of a service.", float64(onlineTerminators[ids.Service(service.Id)]),
 			prometheus.Labels{"service": service.Name})
 	}

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"bytes"
 	"maps"
 	"sync"
 
@@ -48,11 +49,20 @@ func (t *Table) RecordCertificate(holder Holder, expiryMs int64) {
 	t.isChanged = true
 }
 
-// RecordRenewal records a certificate that was just issued to the named identity or, if that name is empty, router.
-func (t *Table) RecordRenewal(snapshot *store.Snapshot, identityName, routerName string) {
-	holder := Holder{pki.RoleRouter, snapshot.RouterByName(routerName).GetId()}
-	if identity, exists := snapshot.IdentityByName(identityName); exists {
-		holder = Holder{pki.RoleIdentity, uint32(identity.ID)}
+// RecordIssuance records a certificate that the controller with credentials has just issued to holder.
+func (t *Table) RecordIssuance(snapshot *store.Snapshot, credentials *pki.Credentials, holder Holder) {
+	issuedAtMs := t.readTimeMs()
+	// renew_before_ms allows for a controller that is slow to adopt a new root. This one has adopted it.
+	if settings := snapshot.Settings(); len(settings.GetRoots()) > 0 && bytes.Equal(credentials.Roots[0], settings.Roots[0]) {
+		issuedAtMs = max(issuedAtMs, settings.RenewBeforeMs)
 	}
-	t.RecordCertificate(holder, t.readTimeMs()+pki.LeafLifetime.Milliseconds())
+	t.RecordCertificate(holder, issuedAtMs+pki.LeafLifetime.Milliseconds())
+}
+
+// FindHolder returns the named identity or, if there is none, the named router.
+func FindHolder(snapshot *store.Snapshot, identityName, routerName string) Holder {
+	if identity, exists := snapshot.IdentityByName(identityName); exists {
+		return Holder{pki.RoleIdentity, uint32(identity.ID)}
+	}
+	return Holder{pki.RoleRouter, snapshot.RouterByName(routerName).GetId()}
 }

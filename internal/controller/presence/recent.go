@@ -40,6 +40,21 @@ func (t *Table) FindRefusal(identity ids.Identity) Refusal {
 	return t.refusals[identity]
 }
 
+// RecordMismatch records that router speaks protocol, which the controller does not.
+func (t *Table) RecordMismatch(router ids.Router, protocol string) {
+	refusal := Refusal{TimeMs: t.readTimeMs(), Message: sanitizeText(protocol)}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.mismatches[router] = refusal
+}
+
+// FindMismatch returns the protocol of RecordMismatch, or "".
+func (t *Table) FindMismatch(router ids.Router) string {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.mismatches[router].Message
+}
+
 // RecordDenial remembers that the named identity was denied service. At the limit it forgets the oldest denial.
 func (t *Table) RecordDenial(identity, service string) {
 	nowMs := t.readTimeMs()
@@ -97,6 +112,7 @@ func (t *Table) deleteExpired() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.refusals, func(_ ids.Identity, refusal Refusal) bool { return refusal.TimeMs < minTimeMs })
+	maps.DeleteFunc(t.mismatches, func(_ ids.Router, refusal Refusal) bool { return refusal.TimeMs < minTimeMs })
 	maps.DeleteFunc(t.denials, func(_ string, timesMs map[string]int64) bool {
 		maps.DeleteFunc(timesMs, func(_ string, timeMs int64) bool { return timeMs < minTimeMs })
 		return len(timesMs) == 0

@@ -71,6 +71,8 @@ type Table struct {
 	hosts    map[Host]int64
 	// denials holds when an identity was last denied a service, by their names.
 	denials map[string]map[string]int64
+	// mismatches holds the routers that were refused for their protocol version, and have not reported since.
+	mismatches map[ids.Router]Refusal
 	// startedAtMs is when the records begin, or 0 before the first report.
 	startedAtMs int64
 	isChanged   bool
@@ -83,7 +85,7 @@ func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
 		readTimeMs: readTimeMs, devices: attachmentLists{heads: map[ids.Identity]position{}},
 		feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{},
-		denials: map[string]map[string]int64{}, certificates: certificateTable{expiriesMs: map[Holder]int64{}},
+		mismatches: map[ids.Router]Refusal{}, denials: map[string]map[string]int64{}, certificates: certificateTable{expiriesMs: map[Holder]int64{}},
 	}
 }
 
@@ -95,6 +97,7 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 	defer t.mutex.Unlock()
 	t.startedAtMs = cmp.Or(t.startedAtMs, nowMs)
 	t.isChanged = true
+	delete(t.mismatches, router)
 	current := t.feeds[router]
 	if current != nil && report.Full {
 		current.isReplaced = true

@@ -146,8 +146,10 @@ type ClusterStatus struct {
 	// What an admin must do to restore the cluster's failure tolerance, if it has quorum.
 	NextStep string `protobuf:"bytes,22,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	// The caller's name, and its role: admin, helpdesk or viewer. Both are empty on the local socket.
-	Caller        string `protobuf:"bytes,23,opt,name=caller,proto3" json:"caller,omitempty"`
-	CallerRole    string `protobuf:"bytes,24,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
+	Caller     string `protobuf:"bytes,23,opt,name=caller,proto3" json:"caller,omitempty"`
+	CallerRole string `protobuf:"bytes,24,opt,name=caller_role,json=callerRole,proto3" json:"caller_role,omitempty"`
+	// NetworkSummary.verdict. Only `cluster status` sets it.
+	Network       *Verdict `protobuf:"bytes,25,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *ClusterStatus) GetCallerRole() string {
 		return x.CallerRole
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetNetwork() *Verdict {
+	if x != nil {
+		return x.Network
+	}
+	return nil
 }
 
 type Lease struct {
@@ -1783,11 +1792,11 @@ var File_holdfast_v1_api_cluster_proto protoreflect.FileDescriptor
 
 const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x17holdfast/v1/block.proto\"^\n" +
+	"\x1dholdfast/v1/api_cluster.proto\x12\vholdfast.v1\x1a\x1dholdfast/v1/api_runtime.proto\x1a\x17holdfast/v1/block.proto\"^\n" +
 	"\x13ShareBlocksResponse\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\bR\x05saved\x121\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x19.holdfast.v1.PendingBlockR\x06blocks\"\x12\n" +
-	"\x10GetStatusRequest\"\xc2\x05\n" +
+	"\x10GetStatusRequest\"\xf2\x05\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
@@ -1813,7 +1822,8 @@ const file_holdfast_v1_api_cluster_proto_rawDesc = "" +
 	"\tnext_step\x18\x16 \x01(\tR\bnextStep\x12\x16\n" +
 	"\x06caller\x18\x17 \x01(\tR\x06caller\x12\x1f\n" +
 	"\vcaller_role\x18\x18 \x01(\tR\n" +
-	"callerRole\"r\n" +
+	"callerRole\x12.\n" +
+	"\anetwork\x18\x19 \x01(\v2\x14.holdfast.v1.VerdictR\anetwork\"r\n" +
 	"\x05Lease\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x03R\x05ageMs\x12)\n" +
 	"\x11logins_stop_in_ms\x18\x02 \x01(\x03R\x0eloginsStopInMs\x12'\n" +
@@ -1994,41 +2004,43 @@ var file_holdfast_v1_api_cluster_proto_goTypes = []any{
 	(*StepTimeResponse)(nil),         // 21: holdfast.v1.StepTimeResponse
 	(*RecoverResponse)(nil),          // 22: holdfast.v1.RecoverResponse
 	(*PendingBlock)(nil),             // 23: holdfast.v1.PendingBlock
-	(*PendingBlocks)(nil),            // 24: holdfast.v1.PendingBlocks
+	(*Verdict)(nil),                  // 24: holdfast.v1.Verdict
+	(*PendingBlocks)(nil),            // 25: holdfast.v1.PendingBlocks
 }
 var file_holdfast_v1_api_cluster_proto_depIdxs = []int32{
 	23, // 0: holdfast.v1.ShareBlocksResponse.blocks:type_name -> holdfast.v1.PendingBlock
 	3,  // 1: holdfast.v1.ClusterStatus.lease:type_name -> holdfast.v1.Lease
 	4,  // 2: holdfast.v1.ClusterStatus.members:type_name -> holdfast.v1.MemberStatus
-	3,  // 3: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
-	13, // 4: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
-	12, // 5: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
-	16, // 6: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
-	1,  // 7: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
-	5,  // 8: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
-	20, // 9: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
-	7,  // 10: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
-	9,  // 11: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
-	11, // 12: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
-	14, // 13: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
-	17, // 14: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
-	18, // 15: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
-	24, // 16: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
-	2,  // 17: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
-	6,  // 18: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
-	21, // 19: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
-	8,  // 20: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
-	10, // 21: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
-	16, // 22: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
-	15, // 23: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
-	22, // 24: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
-	19, // 25: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
-	0,  // 26: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
-	17, // [17:27] is the sub-list for method output_type
-	7,  // [7:17] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	24, // 3: holdfast.v1.ClusterStatus.network:type_name -> holdfast.v1.Verdict
+	3,  // 4: holdfast.v1.MemberStatus.lease:type_name -> holdfast.v1.Lease
+	13, // 5: holdfast.v1.AuditFilter.before:type_name -> holdfast.v1.EventCursor
+	12, // 6: holdfast.v1.ReadAuditRequest.filter:type_name -> holdfast.v1.AuditFilter
+	16, // 7: holdfast.v1.AuditBatch.events:type_name -> holdfast.v1.AuditEvent
+	1,  // 8: holdfast.v1.ClusterService.GetStatus:input_type -> holdfast.v1.GetStatusRequest
+	5,  // 9: holdfast.v1.ClusterService.TransferLeader:input_type -> holdfast.v1.TransferLeaderRequest
+	20, // 10: holdfast.v1.ClusterService.StepTime:input_type -> holdfast.v1.StepTimeRequest
+	7,  // 11: holdfast.v1.ClusterService.RotateSigningKey:input_type -> holdfast.v1.RotateSigningKeyRequest
+	9,  // 12: holdfast.v1.ClusterService.Backup:input_type -> holdfast.v1.BackupRequest
+	11, // 13: holdfast.v1.ClusterService.WatchAudit:input_type -> holdfast.v1.WatchAuditRequest
+	14, // 14: holdfast.v1.ClusterService.ReadAudit:input_type -> holdfast.v1.ReadAuditRequest
+	17, // 15: holdfast.v1.LocalService.Recover:input_type -> holdfast.v1.RecoverRequest
+	18, // 16: holdfast.v1.LocalService.TrustDisk:input_type -> holdfast.v1.TrustDiskRequest
+	25, // 17: holdfast.v1.BlockService.ShareBlocks:input_type -> holdfast.v1.PendingBlocks
+	2,  // 18: holdfast.v1.ClusterService.GetStatus:output_type -> holdfast.v1.ClusterStatus
+	6,  // 19: holdfast.v1.ClusterService.TransferLeader:output_type -> holdfast.v1.TransferLeaderResponse
+	21, // 20: holdfast.v1.ClusterService.StepTime:output_type -> holdfast.v1.StepTimeResponse
+	8,  // 21: holdfast.v1.ClusterService.RotateSigningKey:output_type -> holdfast.v1.RotateSigningKeyResponse
+	10, // 22: holdfast.v1.ClusterService.Backup:output_type -> holdfast.v1.BackupChunk
+	16, // 23: holdfast.v1.ClusterService.WatchAudit:output_type -> holdfast.v1.AuditEvent
+	15, // 24: holdfast.v1.ClusterService.ReadAudit:output_type -> holdfast.v1.AuditBatch
+	22, // 25: holdfast.v1.LocalService.Recover:output_type -> holdfast.v1.RecoverResponse
+	19, // 26: holdfast.v1.LocalService.TrustDisk:output_type -> holdfast.v1.TrustDiskResponse
+	0,  // 27: holdfast.v1.BlockService.ShareBlocks:output_type -> holdfast.v1.ShareBlocksResponse
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_v1_api_cluster_proto_init() }
@@ -2036,6 +2048,7 @@ func file_holdfast_v1_api_cluster_proto_init() {
 	if File_holdfast_v1_api_cluster_proto != nil {
 		return
 	}
+	file_holdfast_v1_api_runtime_proto_init()
 	file_holdfast_v1_block_proto_init()
 	file_holdfast_v1_api_cluster_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}

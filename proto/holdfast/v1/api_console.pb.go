@@ -2591,7 +2591,7 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x19SERVICE_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SERVICE_STATE_ONLINE\x10\x01\x12\x19\n" +
 	"\x15SERVICE_STATE_OFFLINE\x10\x02\x12\x1e\n" +
-	"\x1aSERVICE_STATE_NEVER_HOSTED\x10\x032\xc1\x04\n" +
+	"\x1aSERVICE_STATE_NEVER_HOSTED\x10\x032\x93\x05\n" +
 	"\x0eConsoleService\x12M\n" +
 	"\n" +
 	"GetHistory\x12\x1e.holdfast.v1.GetHistoryRequest\x1a\x1f.holdfast.v1.GetHistoryResponse\x12I\n" +
@@ -2602,7 +2602,8 @@ const file_holdfast_v1_api_console_proto_rawDesc = "" +
 	"\x0fDescribeService\x12#.holdfast.v1.DescribeServiceRequest\x1a\x1f.holdfast.v1.ServiceDescription\x12T\n" +
 	"\x0eDescribeRouter\x12\".holdfast.v1.DescribeRouterRequest\x1a\x1e.holdfast.v1.RouterDescription\x12G\n" +
 	"\n" +
-	"ListEvents\x12\x18.holdfast.v1.AuditFilter\x1a\x1f.holdfast.v1.ListEventsResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"ListEvents\x12\x18.holdfast.v1.AuditFilter\x1a\x1f.holdfast.v1.ListEventsResponse\x12P\n" +
+	"\vListCallers\x12\x1f.holdfast.v1.ListCallersRequest\x1a .holdfast.v1.ListCallersResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_console_proto_rawDescOnce sync.Once
@@ -2717,15 +2718,17 @@ var file_holdfast_v1_api_console_proto_depIdxs = []int32{
 	19, // 46: holdfast.v1.ConsoleService.DescribeService:input_type -> holdfast.v1.DescribeServiceRequest
 	21, // 47: holdfast.v1.ConsoleService.DescribeRouter:input_type -> holdfast.v1.DescribeRouterRequest
 	45, // 48: holdfast.v1.ConsoleService.ListEvents:input_type -> holdfast.v1.AuditFilter
-	4,  // 49: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
-	9,  // 50: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
-	27, // 51: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
-	18, // 52: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
-	20, // 53: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
-	22, // 54: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
-	23, // 55: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
-	49, // [49:56] is the sub-list for method output_type
-	42, // [42:49] is the sub-list for method input_type
+	24, // 49: holdfast.v1.ConsoleService.ListCallers:input_type -> holdfast.v1.ListCallersRequest
+	4,  // 50: holdfast.v1.ConsoleService.GetHistory:output_type -> holdfast.v1.GetHistoryResponse
+	9,  // 51: holdfast.v1.ConsoleService.GetNetwork:output_type -> holdfast.v1.NetworkSummary
+	27, // 52: holdfast.v1.ConsoleService.Search:output_type -> holdfast.v1.SearchResponse
+	18, // 53: holdfast.v1.ConsoleService.DescribeIdentity:output_type -> holdfast.v1.IdentityDescription
+	20, // 54: holdfast.v1.ConsoleService.DescribeService:output_type -> holdfast.v1.ServiceDescription
+	22, // 55: holdfast.v1.ConsoleService.DescribeRouter:output_type -> holdfast.v1.RouterDescription
+	23, // 56: holdfast.v1.ConsoleService.ListEvents:output_type -> holdfast.v1.ListEventsResponse
+	25, // 57: holdfast.v1.ConsoleService.ListCallers:output_type -> holdfast.v1.ListCallersResponse
+	50, // [50:58] is the sub-list for method output_type
+	42, // [42:50] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name

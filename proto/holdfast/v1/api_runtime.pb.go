@@ -1636,13 +1636,15 @@ const file_holdfast_v1_api_runtime_proto_rawDesc = "" +
 	"\x14SEVERITY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSEVERITY_GOOD\x10\x01\x12\x14\n" +
 	"\x10SEVERITY_WARNING\x10\x02\x12\x15\n" +
-	"\x11SEVERITY_CRITICAL\x10\x032\xb0\x03\n" +
+	"\x11SEVERITY_CRITICAL\x10\x032\xda\x04\n" +
 	"\x0eRuntimeService\x12P\n" +
 	"\vListRouters\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a .holdfast.v1.ListRoutersResponse\x12X\n" +
 	"\x0fListTerminators\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a$.holdfast.v1.ListTerminatorsResponse\x12L\n" +
 	"\tListLinks\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a\x1e.holdfast.v1.ListLinksResponse\x12R\n" +
 	"\fListCircuits\x12\x1f.holdfast.v1.ListRuntimeRequest\x1a!.holdfast.v1.ListCircuitsResponse\x12P\n" +
-	"\vListDevices\x12\x1f.holdfast.v1.ListDevicesRequest\x1a .holdfast.v1.ListDevicesResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
+	"\vListDevices\x12\x1f.holdfast.v1.ListDevicesRequest\x1a .holdfast.v1.ListDevicesResponse\x12P\n" +
+	"\vPredictLoss\x12\x1f.holdfast.v1.PredictLossRequest\x1a .holdfast.v1.PredictLossResponse\x12V\n" +
+	"\rListUnrenewed\x12!.holdfast.v1.ListUnrenewedRequest\x1a\".holdfast.v1.ListUnrenewedResponseB>Z<github.com/wirrin-logistics/holdfast/proto/holdfast/v1;apiv1b\x06proto3"
 
 var (
 	file_holdfast_v1_api_runtime_proto_rawDescOnce sync.Once
@@ -1696,13 +1698,17 @@ var file_holdfast_v1_api_runtime_proto_depIdxs = []int32{
 	1,  // 11: holdfast.v1.RuntimeService.ListLinks:input_type -> holdfast.v1.ListRuntimeRequest
 	1,  // 12: holdfast.v1.RuntimeService.ListCircuits:input_type -> holdfast.v1.ListRuntimeRequest
 	10, // 13: holdfast.v1.RuntimeService.ListDevices:input_type -> holdfast.v1.ListDevicesRequest
-	2,  // 14: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
-	13, // 15: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
-	15, // 16: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
-	17, // 17: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
-	11, // 18: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
+	5,  // 14: holdfast.v1.RuntimeService.PredictLoss:input_type -> holdfast.v1.PredictLossRequest
+	8,  // 15: holdfast.v1.RuntimeService.ListUnrenewed:input_type -> holdfast.v1.ListUnrenewedRequest
+	2,  // 16: holdfast.v1.RuntimeService.ListRouters:output_type -> holdfast.v1.ListRoutersResponse
+	13, // 17: holdfast.v1.RuntimeService.ListTerminators:output_type -> holdfast.v1.ListTerminatorsResponse
+	15, // 18: holdfast.v1.RuntimeService.ListLinks:output_type -> holdfast.v1.ListLinksResponse
+	17, // 19: holdfast.v1.RuntimeService.ListCircuits:output_type -> holdfast.v1.ListCircuitsResponse
+	11, // 20: holdfast.v1.RuntimeService.ListDevices:output_type -> holdfast.v1.ListDevicesResponse
+	6,  // 21: holdfast.v1.RuntimeService.PredictLoss:output_type -> holdfast.v1.PredictLossResponse
+	9,  // 22: holdfast.v1.RuntimeService.ListUnrenewed:output_type -> holdfast.v1.ListUnrenewedResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

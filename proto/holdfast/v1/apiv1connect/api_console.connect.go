@@ -57,6 +57,9 @@ const (
 	// ConsoleServiceListEventsProcedure is the fully-qualified name of the ConsoleService's ListEvents
 	// RPC.
 	ConsoleServiceListEventsProcedure = "/holdfast.v1.ConsoleService/ListEvents"
+	// ConsoleServiceListCallersProcedure is the fully-qualified name of the ConsoleService's
+	// ListCallers RPC.
+	ConsoleServiceListCallersProcedure = "/holdfast.v1.ConsoleService/ListCallers"
 )
 
 // ConsoleServiceClient is a client for the holdfast.v1.ConsoleService service.
@@ -73,6 +76,8 @@ type ConsoleServiceClient interface {
 	DescribeRouter(context.Context, *v1.DescribeRouterRequest) (*v1.RouterDescription, error)
 	// Returns the newest stored audit events: 50 unless the filter has a limit. A local read.
 	ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error)
+	// Lists the identities of the stored circuit events that a filter selects. A local read.
+	ListCallers(context.Context, *v1.ListCallersRequest) (*v1.ListCallersResponse, error)
 }
 
 // NewConsoleServiceClient constructs a client for the holdfast.v1.ConsoleService service. By
@@ -128,6 +133,12 @@ func NewConsoleServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(consoleServiceMethods.ByName("ListEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		listCallers: connect.NewClient[v1.ListCallersRequest, v1.ListCallersResponse](
+			httpClient,
+			baseURL+ConsoleServiceListCallersProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("ListCallers")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -140,6 +151,7 @@ type consoleServiceClient struct {
 	describeService  *connect.Client[v1.DescribeServiceRequest, v1.ServiceDescription]
 	describeRouter   *connect.Client[v1.DescribeRouterRequest, v1.RouterDescription]
 	listEvents       *connect.Client[v1.AuditFilter, v1.ListEventsResponse]
+	listCallers      *connect.Client[v1.ListCallersRequest, v1.ListCallersResponse]
 }
 
 // GetHistory calls holdfast.v1.ConsoleService.GetHistory.
@@ -205,6 +217,15 @@ func (c *consoleServiceClient) ListEvents(ctx context.Context, req *v1.AuditFilt
 	return nil, err
 }
 
+// ListCallers calls holdfast.v1.ConsoleService.ListCallers.
+func (c *consoleServiceClient) ListCallers(ctx context.Context, req *v1.ListCallersRequest) (*v1.ListCallersResponse, error) {
+	response, err := c.listCallers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ConsoleServiceHandler is an implementation of the holdfast.v1.ConsoleService service.
 type ConsoleServiceHandler interface {
 	// Works without quorum, and at any lease age.
@@ -219,6 +240,8 @@ type ConsoleServiceHandler interface {
 	DescribeRouter(context.Context, *v1.DescribeRouterRequest) (*v1.RouterDescription, error)
 	// Returns the newest stored audit events: 50 unless the filter has a limit. A local read.
 	ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error)
+	// Lists the identities of the stored circuit events that a filter selects. A local read.
+	ListCallers(context.Context, *v1.ListCallersRequest) (*v1.ListCallersResponse, error)
 }
 
 // NewConsoleServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -270,6 +293,12 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 		connect.WithSchema(consoleServiceMethods.ByName("ListEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	consoleServiceListCallersHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceListCallersProcedure,
+		svc.ListCallers,
+		connect.WithSchema(consoleServiceMethods.ByName("ListCallers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.ConsoleService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ConsoleServiceGetHistoryProcedure:
@@ -286,6 +315,8 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 			consoleServiceDescribeRouterHandler.ServeHTTP(w, r)
 		case ConsoleServiceListEventsProcedure:
 			consoleServiceListEventsHandler.ServeHTTP(w, r)
+		case ConsoleServiceListCallersProcedure:
+			consoleServiceListCallersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -321,4 +352,8 @@ func (UnimplementedConsoleServiceHandler) DescribeRouter(context.Context, *v1.De
 
 func (UnimplementedConsoleServiceHandler) ListEvents(context.Context, *v1.AuditFilter) (*v1.ListEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.ListEvents is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) ListCallers(context.Context, *v1.ListCallersRequest) (*v1.ListCallersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.ConsoleService.ListCallers is not implemented"))
 }

@@ -50,6 +50,12 @@ const (
 	// RuntimeServiceListDevicesProcedure is the fully-qualified name of the RuntimeService's
 	// ListDevices RPC.
 	RuntimeServiceListDevicesProcedure = "/holdfast.v1.RuntimeService/ListDevices"
+	// RuntimeServicePredictLossProcedure is the fully-qualified name of the RuntimeService's
+	// PredictLoss RPC.
+	RuntimeServicePredictLossProcedure = "/holdfast.v1.RuntimeService/PredictLoss"
+	// RuntimeServiceListUnrenewedProcedure is the fully-qualified name of the RuntimeService's
+	// ListUnrenewed RPC.
+	RuntimeServiceListUnrenewedProcedure = "/holdfast.v1.RuntimeService/ListUnrenewed"
 )
 
 // RuntimeServiceClient is a client for the holdfast.v1.RuntimeService service.
@@ -61,6 +67,10 @@ type RuntimeServiceClient interface {
 	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
 	// Lists identities in name order, with their presence.
 	ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error)
+	// Says what the loss of regions or routers would do. A local read.
+	PredictLoss(context.Context, *v1.PredictLossRequest) (*v1.PredictLossResponse, error)
+	// Lists the enrolled identities and routers that this controller does not know to have renewed since rotate-ca.
+	ListUnrenewed(context.Context, *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error)
 }
 
 // NewRuntimeServiceClient constructs a client for the holdfast.v1.RuntimeService service. By
@@ -104,6 +114,18 @@ func NewRuntimeServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(runtimeServiceMethods.ByName("ListDevices")),
 			connect.WithClientOptions(opts...),
 		),
+		predictLoss: connect.NewClient[v1.PredictLossRequest, v1.PredictLossResponse](
+			httpClient,
+			baseURL+RuntimeServicePredictLossProcedure,
+			connect.WithSchema(runtimeServiceMethods.ByName("PredictLoss")),
+			connect.WithClientOptions(opts...),
+		),
+		listUnrenewed: connect.NewClient[v1.ListUnrenewedRequest, v1.ListUnrenewedResponse](
+			httpClient,
+			baseURL+RuntimeServiceListUnrenewedProcedure,
+			connect.WithSchema(runtimeServiceMethods.ByName("ListUnrenewed")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -114,6 +136,8 @@ type runtimeServiceClient struct {
 	listLinks       *connect.Client[v1.ListRuntimeRequest, v1.ListLinksResponse]
 	listCircuits    *connect.Client[v1.ListRuntimeRequest, v1.ListCircuitsResponse]
 	listDevices     *connect.Client[v1.ListDevicesRequest, v1.ListDevicesResponse]
+	predictLoss     *connect.Client[v1.PredictLossRequest, v1.PredictLossResponse]
+	listUnrenewed   *connect.Client[v1.ListUnrenewedRequest, v1.ListUnrenewedResponse]
 }
 
 // ListRouters calls holdfast.v1.RuntimeService.ListRouters.
@@ -161,6 +185,24 @@ func (c *runtimeServiceClient) ListDevices(ctx context.Context, req *v1.ListDevi
 	return nil, err
 }
 
+// PredictLoss calls holdfast.v1.RuntimeService.PredictLoss.
+func (c *runtimeServiceClient) PredictLoss(ctx context.Context, req *v1.PredictLossRequest) (*v1.PredictLossResponse, error) {
+	response, err := c.predictLoss.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUnrenewed calls holdfast.v1.RuntimeService.ListUnrenewed.
+func (c *runtimeServiceClient) ListUnrenewed(ctx context.Context, req *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error) {
+	response, err := c.listUnrenewed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RuntimeServiceHandler is an implementation of the holdfast.v1.RuntimeService service.
 type RuntimeServiceHandler interface {
 	ListRouters(context.Context, *v1.ListRuntimeRequest) (*v1.ListRoutersResponse, error)
@@ -170,6 +212,10 @@ type RuntimeServiceHandler interface {
 	ListCircuits(context.Context, *v1.ListRuntimeRequest) (*v1.ListCircuitsResponse, error)
 	// Lists identities in name order, with their presence.
 	ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error)
+	// Says what the loss of regions or routers would do. A local read.
+	PredictLoss(context.Context, *v1.PredictLossRequest) (*v1.PredictLossResponse, error)
+	// Lists the enrolled identities and routers that this controller does not know to have renewed since rotate-ca.
+	ListUnrenewed(context.Context, *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error)
 }
 
 // NewRuntimeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -209,6 +255,18 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 		connect.WithSchema(runtimeServiceMethods.ByName("ListDevices")),
 		connect.WithHandlerOptions(opts...),
 	)
+	runtimeServicePredictLossHandler := connect.NewUnaryHandlerSimple(
+		RuntimeServicePredictLossProcedure,
+		svc.PredictLoss,
+		connect.WithSchema(runtimeServiceMethods.ByName("PredictLoss")),
+		connect.WithHandlerOptions(opts...),
+	)
+	runtimeServiceListUnrenewedHandler := connect.NewUnaryHandlerSimple(
+		RuntimeServiceListUnrenewedProcedure,
+		svc.ListUnrenewed,
+		connect.WithSchema(runtimeServiceMethods.ByName("ListUnrenewed")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/holdfast.v1.RuntimeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RuntimeServiceListRoutersProcedure:
@@ -221,6 +279,10 @@ func NewRuntimeServiceHandler(svc RuntimeServiceHandler, opts ...connect.Handler
 			runtimeServiceListCircuitsHandler.ServeHTTP(w, r)
 		case RuntimeServiceListDevicesProcedure:
 			runtimeServiceListDevicesHandler.ServeHTTP(w, r)
+		case RuntimeServicePredictLossProcedure:
+			runtimeServicePredictLossHandler.ServeHTTP(w, r)
+		case RuntimeServiceListUnrenewedProcedure:
+			runtimeServiceListUnrenewedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -248,4 +310,12 @@ func (UnimplementedRuntimeServiceHandler) ListCircuits(context.Context, *v1.List
 
 func (UnimplementedRuntimeServiceHandler) ListDevices(context.Context, *v1.ListDevicesRequest) (*v1.ListDevicesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListDevices is not implemented"))
+}
+
+func (UnimplementedRuntimeServiceHandler) PredictLoss(context.Context, *v1.PredictLossRequest) (*v1.PredictLossResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.PredictLoss is not implemented"))
+}
+
+func (UnimplementedRuntimeServiceHandler) ListUnrenewed(context.Context, *v1.ListUnrenewedRequest) (*v1.ListUnrenewedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.RuntimeService.ListUnrenewed is not implemented"))
 }

@@ -1,0 +1,98 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+// resolveService returns the service that text names. If text is a destination instead, it returns the service that
+// the identity's tunnel would select or, if none covers it, the one that would win among all. Otherwise it returns text.
+func (v *View) resolveService(identityName, text string) string {
+	network, rest, err := address.SplitScheme(text)
+	if err != nil || text == "" || v.Snapshot.ServiceByName(text) != nil {
+		return text
+	}
+	destination, err := address.ParseDestination(rest)
+	if err != nil {
+		return text
+	}
+	identity, _ := v.Snapshot.IdentityByName(identityName)
+	var granted, all []address.Service
+	for service := range v.Snapshot.Services() {
+		ranges, _ := address.ParseRanges(service.Addresses, service.Ports) // The store has validated them.
+		all = append(all, address.Service{Name: service.Name, Ranges: ranges})
+		if len(v.Snapshot.ListGrantingPolicies(apiv1.Action_ACTION_DIAL, identity.ID, ids.Service(service.Id))) > 0 {
+			granted = append(granted, all[len(all)-1])
+		}
+	}
+	for _, services := range [][]address.Service{granted, all} {
+		if route, isFound := address.NewTable(services).Lookup(network, destination); isFound {
+			return route.Service
+		}
+	}
+	return text
+}
+
+func (e *explainer) mayHost() bool {
+	for service := range e.Snapshot.Services() {
+		if e.Snapshot.CanBind(e.identity.ID, ids.Service(service.Id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkServices tries every service that the identity may dial. It fails only if none is reachable.
+// A service that was never hosted is no fault while another one works.
+func (e *explainer) checkServices() {
+	response := e.response
+	response.DeniedServices = slices.DeleteFunc(e.devices.ListDeniedServices(e.identity.Name), func(name string) bool {
+		return e.Snapshot.CanDial(e.identity.ID, ids.Service(e.Snapshot.ServiceByName(name).GetId()))
+	})
+	if !response.Connectable {
+		return
+	}
+	ingresses := e.listIngresses()
+	var unhosted []string
+	for service := range e.Snapshot.Services() {
+		id := ids.Service(service.Id)
+		if !e.Snapshot.CanDial(e.identity.ID, id) {
+			continue
+		}
+		e.grantCount++
+		if len(e.listHosts(id)) == 0 {
+			unhosted = append(unhosted, service.Name)
+		} else if _, err := e.findPath(ingresses, id); err != nil {
+			response.UnreachableServices = append(response.UnreachableServices, service.Name)
+		}
+	}
+	reachableCount := e.grantCount - len(unhosted) - len(response.UnreachableServices)
+	if reachableCount > 0 || e.grantCount == 0 {
+		e.pass("services", fmt.Sprintf("it reaches %d of %s; never hosted: %d", reachableCount, formatCount(e.grantCount, "service"), len(unhosted)))
+		return
+	}
+	response.UnreachableServices = append(response.UnreachableServices, unhosted...)
+	first := e.Explain(e.identity.Name, response.UnreachableServices[0])
+	// A host may have come back since findPath.
+	if !first.Connectable {
+		e.fail("services", first.Cause, fmt.Sprintf("it reaches none of its services; for %s, %s", first.Service, first.Verdict.Detail), first.NextStep)
+	}
+}
+
+// findPath returns the path from the first of ingresses that has one.
+func (v *View) findPath(ingresses []ids.Router, service ids.Service) (path []ids.Router, err error) {
+	if v.CountHosts(service).Online == 0 {
+		return nil, apierror.NoTerminator
+	}
+	for _, ingress := range ingresses {
+		if path, err = v.network.FindPath(ingress, service); err == nil {
+			break
+		}
+	}
+	return path, err
+}
