@@ -177,6 +177,9 @@ func (l *Listener) handleMessage(now clock.Instant, header *protocol.Header, bod
 		acknowledgment := &wirev1.CircuitMessage_Acknowledgment{Acknowledgment: &wirev1.Acknowledgment{}}
 		l.answerMessage(header, protocol.FlagUrgent, &wirev1.CircuitMessage{RequestId: message.RequestId, Body: acknowledgment})
 	}
+	for _, sequence := range message.GetClosed().GetSequences() {
+		delete(l.heldCircuits, ids.Circuit{Ingress: header.Ingress(), Incarnation: header.Incarnation, Sequence: sequence})
+	}
 	found := l.associations.Get(getAssociationKey(header))
 	if found == nil {
 		return

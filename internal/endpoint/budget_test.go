@@ -77,28 +77,19 @@ func TestHandshakeFloodDelaysOnlyItsIdentity(t *testing.T) {
 }
 
 func TestBurstOfOpensDelaysOnlyItsIdentity(t *testing.T) {
-	const burstSize = 400
-	for _, isShared := range []bool{false, true} {
-		n := newNetwork(t, 1, Config{})
-		if isShared {
-			n.runUntil(time.Minute, n.dialFrom(n.clients[1], DialOptions{}).IsAccepted)
-		}
-		n.connect(DialOptions{})
-		earlierCount := len(n.accepted)
-		for range burstSize {
-			n.dial(DialOptions{})
-		}
-		n.run(testRoundTrip/2 + 10*time.Millisecond)
-		if count := len(n.accepted) - earlierCount; (count < burstSize/10) != isShared {
-			t.Errorf("is_shared=%t accepted_count=%d of %d within 10 ms", isShared, count, burstSize)
-		}
-		other := n.dialFrom(n.clients[1], DialOptions{})
-		if elapsed := n.runUntil(time.Minute, other.IsAccepted); elapsed > testRoundTrip+time.Millisecond {
-			t.Errorf("is_shared=%t: another identity's dial took %s", isShared, elapsed)
-		}
-		if n.run(time.Second); len(n.accepted) != earlierCount+burstSize+1 {
-			t.Errorf("is_shared=%t accepted_count=%d, expected %d", isShared, len(n.accepted), earlierCount+burstSize+1)
-		}
+	const burstSize, turnDuration = 400, 10 * time.Millisecond
+	var n *network
+	n = newNetwork(t, 1, Config{AfterInput: func(run func(clock.Instant)) { n.schedule(turnDuration, func() { run(n.now) }) }})
+	n.connect(DialOptions{})
+	for range burstSize {
+		n.dial(DialOptions{})
+	}
+	other := n.dialFrom(n.clients[1], DialOptions{})
+	if elapsed := n.runUntil(time.Minute, other.IsAccepted); elapsed > testRoundTrip+turnDuration+time.Millisecond || len(n.accepted) == burstSize+2 {
+		t.Errorf("another identity's dial took %s, behind accepted_count=%d", elapsed, len(n.accepted))
+	}
+	if n.run(time.Second); len(n.accepted) != burstSize+2 {
+		t.Errorf("accepted_count=%d, expected %d", len(n.accepted), burstSize+2)
 	}
 }
 

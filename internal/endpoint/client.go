@@ -177,6 +177,12 @@ func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
 	s.update(now)
 }
 
+// PostponeOpen delays the repetition of the open, because a node on its way has a queue.
+func (s *Stream) PostponeOpen(now clock.Instant, delay time.Duration) {
+	s.activate().PostponeOpen(delay)
+	s.update(now)
+}
+
 // Detach says that a dialed stream has lost its channel. It then waits without limit for Attach or Fail.
 func (s *Stream) Detach(now clock.Instant) {
 	s.activate().Detach()
@@ -212,11 +218,6 @@ func (s *Stream) HandleSegment(now clock.Instant, route protocol.Route, flags pr
 		client.handleData(now, stream.Route(route), flags, &envelope)
 	case secure.FormRefusal, secure.FormNotice:
 		client.handleRefusal(now, &envelope)
-	case secure.FormHeld:
-		if client.dial != nil {
-			client.activate().PostponeOpen(now.Add(maxOffloadWait))
-			client.update(now)
-		}
 	default:
 	}
 }

@@ -31,6 +31,7 @@ func (e *Endpoint) HandleRouted(now clock.Instant, flags protocol.Flags, frame [
 	}
 	switch header.Kind {
 	case protocol.KindOpen:
+		listener.sendLoad(now, &header)
 		listener.handleOpen(now, flags, &header, body, nil)
 	case protocol.KindSegment:
 		listener.handleSegment(now, flags, &header, body)
@@ -157,7 +158,11 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	route := owner.learnRoutes(now, header, true)
 	host.attach(now, owner, route, header, incoming)
 	host.receive(now, route, flags, incoming)
-	l.offerStream(now, host)
+	if open.hasHadTurn || l.endpoint.scheduler.TryStart() {
+		l.offerStream(now, host)
+	} else {
+		l.queueStream(now, *header, host, len(incoming.Payload))
+	}
 	host.update(now)
 }
 

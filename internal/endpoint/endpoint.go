@@ -14,11 +14,10 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
-	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 const (
@@ -44,9 +43,10 @@ type Config struct {
 	MemoryLimit int64
 	// StreamLimit bounds one identity's streams at this endpoint's listeners.
 	StreamLimit int
-	// Offload runs work without the lock, and then done with it. It skips work in a process that is short of CPU.
-	// If it is nil, both run at once.
+	// Offload runs work without the lock, and then done with it. If it is nil, both run at once.
 	Offload func(work func(), done func(now clock.Instant))
+	// AfterInput is as in overload.Config.
+	AfterInput overload.AfterInput
 	// RefreshKeys asks for a KeysRequest, because a listener could not verify a caller's signing key.
 	RefreshKeys func(now clock.Instant)
 }
@@ -68,16 +68,13 @@ type Endpoint struct {
 	accounts table[ids.Identity, account]
 	// usage is the sum over accounts.
 	usage usage
-	// accepts paces each identity's new streams, while sharing says that the listeners have several callers.
-	accepts *fairness.Pacer
-	sharing fairness.Sharing
+	// scheduler admits handshakes and new streams. It is nil until the first listener.
+	scheduler *overload.Scheduler
 	// attributeLosses corrects the attributes of tokens. attributeTimer applies new entries to open streams.
 	attributeLosses map[ids.Identity]attributeLoss
 	attributeTimer  clock.Timer
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
-	// lateUntil is until when a new handshake is expected to be late, because the last one was.
-	lateUntil clock.Instant
 }
 
 // New returns an Endpoint whose Trust is not yet valid.
@@ -121,8 +118,6 @@ type account struct {
 	stream.Account
 	usage
 	identity ids.Identity
-	// handshakes is a FIFO. Its first entry is running.
-	handshakes fifo.Queue[*handshake]
 }
 
 // findAccount returns the account of identity, and creates it if necessary. The caller must call charge.

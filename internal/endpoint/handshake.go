@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -15,8 +16,6 @@ const (
 	// maxHeldSizePerIdentity and maxHeldSize bound the opens that wait for a handshake, in bytes.
 	maxHeldSizePerIdentity = 16 << 20
 	maxHeldSize            = 64 << 20
-	// lateHandshakeWait is the wait for a handshake beyond which its client would time out.
-	lateHandshakeWait = 200 * time.Millisecond
 	// heldOpenOverhead is the memory of a heldOpen without its segment.
 	heldOpenOverhead = 256
 )
@@ -30,8 +29,6 @@ type handshake struct {
 	// heldSize is what opens is charged at.
 	heldSize int32
 	payer    *account
-	// startedAt is when the work was offloaded.
-	startedAt clock.Instant
 
 	// Offloaded work sets the fields below, and reads no other that can change.
 
@@ -61,7 +58,7 @@ func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *pro
 	payer := pending.payer
 	// An account that was just created is forgotten again unless it is charged.
 	defer e.charge(payer, usage{})
-	if isFirst && !isWithinShare(payer.sessionCount+int32(payer.handshakes.Len()), maxSessionsPerIdentity, e.usage.sessionCount, maxSessionCount) {
+	if isFirst && !isWithinShare(payer.sessionCount, maxSessionsPerIdentity, e.usage.sessionCount, maxSessionCount) {
 		l.answerOpen(header, []byte{byte(secure.FormNotice)})
 		return
 	}
@@ -77,27 +74,32 @@ func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *pro
 	} else {
 		held.segment = bytes.Clone(segment)
 		size += int32(len(segment))
-		if isRepeat := envelope.Counter > 1; isRepeat && !isFirst || now < e.lateUntil {
-			// Otherwise the client and its ingress would look for a failure, and add to the load.
-			l.answerOpen(header, []byte{byte(secure.FormHeld)})
-		}
 	}
 	pending.opens = append(pending.opens, held)
 	pending.heldSize += size
+	l.heldCircuits[header.Circuit()] = struct{}{}
 	e.charge(payer, usage{heldSize: size})
 	if isFirst {
 		l.handshakes[id] = pending
-		payer.handshakes.Push(pending)
-		if payer.handshakes.Len() == 1 {
-			pending.start(now)
-		}
+		e.charge(payer, usage{sessionCount: 1})
+		e.scheduler.Submit(now, uint64(header.Identity), len(segment), pending.start)
 	}
 }
 
-// start runs the public-key work. Each identity has one handshake running, so a flood delays only its own.
-func (h *handshake) start(now clock.Instant) {
+// isHeld reports whether the circuit of open is still open.
+func (h *handshake) isHeld(open heldOpen) bool {
+	_, isHeld := h.listener.heldCircuits[open.header.Circuit()]
+	return isHeld
+}
+
+// start runs the public-key work, unless the handshake is shed or nobody waits for it.
+// Without that work no refusal can be authenticated, so the opens are only dropped.
+func (h *handshake) start(now clock.Instant, refusal error) {
 	l := h.listener
-	h.startedAt = now
+	if refusal != nil || !slices.ContainsFunc(h.opens, h.isHeld) {
+		h.finish(now)
+		return
+	}
 	verifier, trustError := l.endpoint.trust.NewVerifier()
 	clusterTime := l.endpoint.trust.ClusterTime()
 	key, service, segment := l.key, l.service, h.opens[0].segment
@@ -111,6 +113,7 @@ func (h *handshake) start(now clock.Instant) {
 			h.first.workspace = acquireWorkspace()
 			h.isFirstAuthentic = h.result.decryptOpen(&envelope, &h.first)
 			h.first.key.Expand()
+			h.first.hasHadTurn = true
 		}
 	}
 	if offload := l.endpoint.config.Offload; offload != nil {
@@ -149,15 +152,12 @@ func verifyHello(key secure.ListenerKey, verifier secure.Verifier, trustError er
 	return result
 }
 
-// finish records result, applies the held opens, and starts the identity's next handshake.
+// finish records result, and applies the held opens.
 func (h *handshake) finish(now clock.Instant) {
 	result := h.result
 	l := h.listener
 	payer := h.payer
 	delete(l.handshakes, h.id)
-	if wait := now.Sub(h.startedAt); wait > lateHandshakeWait {
-		l.endpoint.lateUntil = now.Add(wait)
-	}
 	opens := h.opens
 	switch {
 	case l.isClosed || !h.hasRun:
@@ -175,15 +175,16 @@ func (h *handshake) finish(now clock.Instant) {
 	default:
 		l.addSession(now, result, payer)
 	}
+	h.isFirstAuthentic = h.isFirstAuthentic && h.isHeld(h.opens[0])
+	opens = slices.DeleteFunc(slices.Clone(opens), func(open heldOpen) bool { return !h.isHeld(open) })
+	for _, open := range h.opens {
+		delete(l.heldCircuits, open.header.Circuit())
+	}
 	h.applyOpens(now, opens)
 	if h.first.workspace != nil {
 		workspacePool.Put(h.first.workspace)
 	}
-	payer.handshakes.Pop()
-	l.endpoint.charge(payer, usage{heldSize: -h.heldSize})
-	if !payer.handshakes.IsEmpty() {
-		payer.handshakes.Peek().start(now)
-	}
+	l.endpoint.charge(payer, usage{sessionCount: -1, heldSize: -h.heldSize})
 }
 
 // applyOpens handles opens in order, stepSize at a time. It skips those that the client has repeated

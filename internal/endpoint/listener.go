@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -9,9 +10,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
-	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -19,8 +20,6 @@ import (
 const (
 	// endedRetention is the least time for which an ended stream can repeat its last acknowledgment or its reset.
 	endedRetention = 5 * time.Second
-	// maxUnofferedCount bounds one identity's streams that wait to be offered. They take 8 s, and a dial's default timeout is 10 s.
-	maxUnofferedCount = 16 << 10
 	// maxEndedCount bounds a listener's ended streams.
 	maxEndedCount = 64 << 10
 )
@@ -60,7 +59,9 @@ type Listener struct {
 	ranges *wirev1.ServiceStatement
 
 	handshakes map[secure.SessionID]*handshake
-	sessions   table[secure.SessionID, session]
+	// heldCircuits holds the circuits of their opens that the ingress has not closed.
+	heldCircuits map[ids.Circuit]struct{}
+	sessions     table[secure.SessionID, session]
 	// sessionQueue holds sessions, oldest first.
 	sessionQueue fifo.Queue[*session]
 	// forgottenBeforeMs is the latest token expiry of a session that was removed.
@@ -101,13 +102,17 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 		key:               key,
 		binding:           protocol.DeriveBinding(e.config.Credentials().PublicKey(), key.PublicBytes()),
 		handshakes:        map[secure.SessionID]*handshake{},
+		heldCircuits:      map[ids.Circuit]struct{}{},
 	}
 	e.lastSerial++
 	listener.serial = e.lastSerial
 	listener.sweepTimer.Fire = listener.sweep
 	if e.listeners == nil {
 		e.listeners = map[ids.Binding]*Listener{}
-		e.accepts = fairness.NewPacer(e.config.Timers)
+		scheduler := overload.NewScheduler(overload.Config{
+			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), TurnLength: overload.OpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: e.config.AfterInput,
+		})
+		e.scheduler = &scheduler
 	}
 	e.listeners[listener.binding] = listener
 	return listener, nil
@@ -185,27 +190,35 @@ func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
 		return apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",
 			caller.Name(), payer.streamCount, e.config.StreamLimit)
 	}
-	if e.accepts.CountWaiting(caller.Identity) >= maxUnofferedCount {
-		return apierror.New(apierror.Overloaded, "identity=%q has too many new streams waiting at this host: limit=%d", caller.Name(), maxUnofferedCount)
-	}
 	return nil
 }
 
-// offerStream passes a new stream to Accept, at its caller's pace. What the application does for it is most of its cost.
+// offerStream passes a new stream to Accept. What the application does for it is most of its cost.
 func (l *Listener) offerStream(now clock.Instant, host *hostEnd) {
-	offer := func(now clock.Instant) (hasStarted bool) {
-		if host.HasEnded() {
-			return false
-		}
+	if !host.HasEnded() {
 		l.config.Accept(now, &host.Stream)
 		host.update(now)
-		return true
 	}
-	e := l.endpoint
-	if e.sharing.RecordUse(now, host.caller.Identity); e.sharing.IsShared(now) {
-		e.accepts.Start(now, host.caller.Identity, offer)
-	} else {
-		offer(now)
+}
+
+// queueStream offers a new stream in its turn. The refusal of one that is shed proves that its early data was not delivered.
+func (l *Listener) queueStream(now clock.Instant, open protocol.Header, host *hostEnd, size int) {
+	l.endpoint.scheduler.Enqueue(now, uint64(open.Identity), size, func(now clock.Instant, refusal error) {
+		if refusal == nil {
+			l.offerStream(now, host)
+		} else if !host.HasEnded() {
+			l.sendLoad(now, &open)
+			host.Fail(now, refusal)
+		}
+	})
+}
+
+// sendLoad tells the ingress of an open of the endpoint's level, if there is one.
+func (l *Listener) sendLoad(now clock.Instant, open *protocol.Header) {
+	if load := l.endpoint.scheduler.TakeNotice(now, open); load != nil {
+		load = load.CloneVT()
+		load.Binding = uint64(l.binding)
+		l.answerMessage(open, protocol.FlagUrgent, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Load{Load: load}})
 	}
 }
 

@@ -1,30 +1,80 @@
 package endpoint
 
 import (
-	"slices"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-func TestSkippedHandshakeIsRepeated(t *testing.T) {
-	var n *network
-	isShortOfCPU := true
-	n = newNetwork(t, 1, Config{Offload: func(work func(), done func(clock.Instant)) {
-		if !isShortOfCPU {
+// pausedHost is a network whose host has used up its turn, and gets no other before resume.
+type pausedHost struct {
+	*network
+	nextTurn       func(clock.Instant)
+	handshakeCount int
+}
+
+func newPausedHost(t *testing.T) *pausedHost {
+	h := new(pausedHost)
+	h.network = newNetwork(t, 1, Config{
+		AfterInput: func(run func(clock.Instant)) { h.nextTurn = run },
+		Offload: func(work func(), done func(clock.Instant)) {
+			h.handshakeCount++
 			work()
-		}
-		n.schedule(10*time.Millisecond, func() { done(n.now) })
-	}})
-	client := n.dial(DialOptions{EarlyData: []byte("request")})
-	if n.run(time.Second); len(n.accepted) != 0 || client.HasEnded() || n.host.usage != (usage{}) {
-		t.Fatalf("accepted_count=%d error=%v usage=%+v, expected a waiting dial for which the host holds nothing", len(n.accepted), client.endError, n.host.usage)
+			done(h.now)
+		},
+	})
+	for h.nextTurn == nil {
+		h.connect(DialOptions{})
 	}
-	isShortOfCPU = false
-	if n.run(3 * time.Second); len(n.accepted) != 1 || n.readAll(n.accepted[0]) != "request" {
-		t.Errorf("accepted_count=%d, expected one stream with its early data", len(n.accepted))
+	h.accepted, h.handshakeCount = nil, 0
+	return h
+}
+
+func (h *pausedHost) resume() { h.nextTurn(h.now) }
+
+// dialWithHandshake logs in again, so that the dial has a new session.
+func (h *pausedHost) dialWithHandshake() *dial {
+	h.clients[0].SetToken("")
+	h.logIn(h.clients[0], testServiceID)
+	return h.dial(DialOptions{EarlyData: []byte("request")})
+}
+
+func TestShedStreamIsRefusedWithProof(t *testing.T) {
+	h := newPausedHost(t)
+	client := h.dial(DialOptions{EarlyData: []byte("request")})
+	h.run(overload.OpenTimeout + testRoundTrip)
+	h.resume()
+	if h.run(time.Second); len(h.accepted) != 0 || !client.IsRefused() || !errors.Is(client.endError, apierror.Overloaded) {
+		t.Errorf("accepted_count=%d is_refused=%t error=%v, expected an authenticated OVERLOADED", len(h.accepted), client.IsRefused(), client.endError)
+	}
+}
+
+func TestShedHandshakeCostsNothingAndIsRepeated(t *testing.T) {
+	h := newPausedHost(t)
+	before := h.host.usage
+	client := h.dialWithHandshake()
+	h.run(overload.OpenTimeout + testRoundTrip)
+	if h.resume(); h.handshakeCount != 0 || client.HasEnded() || h.host.usage != before || len(h.listener.heldCircuits) != 0 {
+		t.Fatalf("handshake_count=%d error=%v usage=%+v, expected a waiting dial for which the host holds nothing", h.handshakeCount, client.endError, h.host.usage)
+	}
+	if h.run(3 * time.Second); len(h.accepted) != 1 || h.readAll(h.accepted[0]) != "request" {
+		t.Errorf("accepted_count=%d, expected one stream with its early data", len(h.accepted))
+	}
+}
+
+func TestClosedOpenGetsNoHandshake(t *testing.T) {
+	h := newPausedHost(t)
+	client := h.dialWithHandshake()
+	h.run(testRoundTrip)
+	h.sendClosed(protocol.RouteFirst, client.label.Sequence, apierror.New(apierror.Internal, "canceled"))
+	h.run(testRoundTrip / 2)
+	if h.resume(); h.handshakeCount != 0 || len(h.accepted) != 0 {
+		t.Errorf("handshake_count=%d accepted_count=%d, expected no work", h.handshakeCount, len(h.accepted))
 	}
 }
 
@@ -45,25 +95,6 @@ func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
 		if expected := stallDuration < slowClientLimit; isDelivered != expected {
 			t.Errorf("stall_duration=%s: is_delivered=%t error=%v, expected %t", stallDuration, isDelivered, host.Err(), expected)
 		}
-	}
-}
-
-func TestHeldOpenIsRepeatedOnlyWhenItMayHaveBeenDropped(t *testing.T) {
-	const wait = maxOffloadWait - 100*time.Millisecond
-	var n *network
-	n = newNetwork(t, 1, Config{Offload: func(work func(), done func(clock.Instant)) {
-		work()
-		n.schedule(wait, func() { done(n.now) })
-	}})
-	frames := n.capture()
-	client := n.dial(DialOptions{EarlyData: []byte("request")})
-	n.run(wait)
-	// The first repetition draws the notice. Each open takes two routes.
-	if openCount := len(slices.DeleteFunc(*frames, func(frame testFrame) bool { return frame.header.Kind != protocol.KindOpen })); openCount != 4 {
-		t.Errorf("open_count=%d, expected 4", openCount)
-	}
-	if n.run(time.Second); len(n.accepted) != 1 || client.HasEnded() {
-		t.Errorf("accepted_count=%d error=%v, expected one stream", len(n.accepted), client.endError)
 	}
 }
 

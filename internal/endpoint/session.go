@@ -53,6 +53,8 @@ type decryptedOpen struct {
 	workspace *secure.Workspace
 	// key is that of the stream's later segments.
 	key secure.StreamKey
+	// hasHadTurn says that the scheduler admitted the open together with its handshake.
+	hasHadTurn bool
 }
 
 // decryptOpen fills result, and reports whether envelope is authentic. It reads only keys, so it needs no lock.

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"syscall"
 
-	"github.com/wirrin-logistics/holdfast/internal/admission"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/eventloop"
@@ -59,21 +57,6 @@ func (c connection) serveUntilEnd(ctx context.Context, handleFrame func(transpor
 	ended := make(chan error, 1)
 	c.serve(ctx, eventloop.High, handleFrame, func(err error) { ended <- err })
 	return <-ended
-}
-
-// admitDevices makes the public-key work of a device's TLS handshake yield to
-// established connections. config has a GetConfigForClient, and is modified.
-func admitDevices(config *tls.Config) *tls.Config {
-	selectConfig := config.GetConfigForClient
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedProtos, protocol.Edge) {
-			if err := admission.WaitToContinue(hello.Context(), transport.HandshakeTimeout/2); err != nil {
-				return nil, err
-			}
-		}
-		return selectConfig(hello)
-	}
-	return config
 }
 
 func (r *Router) serveConnection(secured *tls.Conn) {

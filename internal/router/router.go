@@ -54,6 +54,7 @@ type Stats struct {
 	ForwardedFrames  uint64
 	// TicketHits and TicketMisses count opens by whether they waited for a controller.
 	TicketHits, TicketMisses uint64
+	node.Usage
 }
 
 // Router is a running router.
@@ -111,15 +112,16 @@ func Start(options Options) (*Router, error) {
 	r.hosted = newHostedServices(r, machineClock, options.Network)
 	r.node = node.New(clock.ReadProcessClock(), node.Options{
 		Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(),
-		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
+		Name: credentials.Name, AfterInput: r.runAfterInput, Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
 		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
 	})
 	r.runStep(nil, func(now clock.Instant) {
 		r.handleConfig(state.Config(), true)
+		r.sampleUsage(now)
 		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })
 	})
 	r.workers.Go(func() { state.SaveChanges(r.ctx, r.logger) })
-	serverTLS := admitDevices(transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger))
+	serverTLS := r.admitDevices(transport.LogVersionMismatches(r.credentials.ServerTLS(), r.logger))
 	r.workers.Go(func() { transport.ServeTLS(r.listener, serverTLS, r.serveConnection) })
 	return r, nil
 }
@@ -179,7 +181,7 @@ func (r *Router) Stats() Stats {
 		IngressCircuits: counts.CircuitCount, Tickets: counts.TicketCount, TicketHits: counts.CacheHitCount, TicketMisses: counts.CacheMissCount,
 		EgressAccesses: r.node.Egress.AccessCount(), Terminators: r.node.Egress.TerminatorCount(),
 		LinksUp: len(r.node.Links.ListUp()), ForwardedFrames: r.node.Links.ForwardedCount(),
-		ControllersReady: r.node.Pool.CountResponsive(), Devices: r.node.Devices.Len(),
+		ControllersReady: r.node.Pool.CountResponsive(), Devices: r.node.Devices.Len(), Usage: r.node.Usage,
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -90,6 +91,10 @@ type Attachment struct {
 	hasOffered bool
 	// tokenSerial is the session.serial of the token that the router holds, or 0.
 	tokenSerial uint32
+
+	// load is the router's level, and listenerLoads holds those of the listeners behind it.
+	load          overload.Limit
+	listenerLoads map[ids.Binding]*overload.Limit
 
 	lastRequestID, lastChannel uint64
 	requests                   ordered.Map[uint64, *request]
@@ -214,6 +219,8 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 			bound.refreshAt = now
 			bound.listener.invalidate(now)
 		}
+	case *wirev1.EdgeMessage_Load:
+		a.handleLoad(now, body.Load)
 	case *wirev1.EdgeMessage_LostRouters:
 		m.endpoint.HandleLostRouters(now, body.LostRouters)
 	}

@@ -104,7 +104,9 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	}
 	roundTrip := a.detector.Latency.Smoothed() + c.remote.roundTrip
 	c.stream.Attach(now, roundTrip)
-	return roundTrip
+	delay := a.measureLoadDelay(now, c.remote.binding)
+	c.stream.PostponeOpen(now, 2*delay)
+	return roundTrip + delay
 }
 
 // closeCircuit tells the ingress that the stream has left its circuit. A nil cause is not passed on to the listener.
@@ -153,11 +155,12 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 }
 
 // HandleAccept implements endpoint.Owner.
-func (c *Channel) HandleAccept(clock.Instant) {
+func (c *Channel) HandleAccept(now clock.Instant) {
 	d := c.dial
 	c.dial = nil
 	d.channel = nil
 	d.target.retry.reset()
+	d.target.deferred.acceptedAt = now
 	d.target.machine.selection.trialService = d.Service
 	d.finish(c, nil)
 }

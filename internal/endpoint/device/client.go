@@ -66,7 +66,7 @@ func NewClient(credentials *pki.Credentials, options Options) *Client {
 		Credentials: credentials, Routers: options.Routers, NeedsIDToken: options.IDTokenSource != nil, IsSaved: options.IdentityFile != "",
 		Clock: clock.System{}, Timers: c.driver.Timers(), Logger: options.Logger, IngressCheckInterval: options.IngressCheckInterval,
 		Random:   rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
-		Endpoint: endpoint.Config{MemoryLimit: options.MemoryLimit, Offload: c.driver.Offload},
+		Endpoint: endpoint.Config{MemoryLimit: options.MemoryLimit, Offload: c.driver.Offload, AfterInput: c.driver.AfterInput},
 	}
 	if config.IsSaved {
 		config.KnownIndex = apiclient.LoadIndex(options.IdentityFile, credentials.ClusterID)

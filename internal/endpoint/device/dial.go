@@ -65,6 +65,8 @@ type dial struct {
 	// err is the last failure, and isRefused says that it is a listener's refusal.
 	err       error
 	isRefused bool
+	// deferredAt is when a level first made the dial wait, or 0.
+	deferredAt clock.Instant
 	// cancelCause is set by Cancel.
 	cancelCause error
 }
@@ -160,13 +162,16 @@ func (d *dial) handleOffer() {
 	}
 }
 
-// tryOpen reports whether the dial has stopped waiting, because it has a channel or has ended.
+// tryOpen reports whether the dial has stopped waiting, because it has a channel, is deferred or has ended.
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
 	for !d.awaitsOffer {
 		listener := t.selectListener(now, d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
+		}
+		if listener = d.admit(now, listener); listener == nil {
+			return true
 		}
 		err := d.open(now, listener)
 		if err == nil {
@@ -281,6 +286,9 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 		return
 	case d.cancelCause != nil || m.isClosed:
 		d.finish(nil, err)
+		return
+	case d.isShed(now, channel.remote.binding, err):
+		d.postpone(now, now)
 		return
 	case d.isDenied(now, channel, err):
 		d.finish(nil, err)

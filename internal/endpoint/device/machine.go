@@ -263,6 +263,9 @@ func (m *Machine) Close(now clock.Instant) {
 	m.config.Timers.Cancel(&m.timer)
 	m.failCalls(now, ErrClosed)
 	m.selection.roams.fail(now, ErrClosed)
+	for _, each := range m.targets.Values() {
+		each.failDeferredDials(ErrClosed)
+	}
 	for _, channel := range m.listChannels() {
 		channel.stream.Fail(now, ErrClosed)
 	}

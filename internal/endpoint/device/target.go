@@ -39,7 +39,8 @@ type target struct {
 	remotes ordered.Map[ids.Binding, *remote]
 
 	// waiting holds the dials that have no channel, oldest first.
-	waiting []*dial
+	waiting  []*dial
+	deferred deferredDials
 	// retry spaces the resolves. Only an accepted stream resets it.
 	retry retry
 	// skipsCache says that the next resolve should reach a controller.
@@ -82,7 +83,7 @@ func (m *Machine) removeExpiredTargets() {
 }
 
 func (t *target) removeIfUnused() {
-	if len(t.waiting) == 0 && t.remotes.Len() == 0 && !t.retry.isPending {
+	if len(t.waiting)+len(t.deferred.dials) == 0 && t.remotes.Len() == 0 && !t.retry.isPending {
 		t.machine.targets.Delete(t.name)
 	}
 }

@@ -26,8 +26,6 @@ const (
 	FormRefusal
 	// FormNotice says that the listener takes no new handshake. It is not authenticated, and promises nothing.
 	FormNotice
-	// FormHeld says that the listener has the open, and that its handshake waits for the CPU. It is not authenticated.
-	FormHeld
 )
 
 // MaxEnvelopeOverhead bounds what an envelope adds to its plaintext, without Handshake.
@@ -88,7 +86,7 @@ func (e *Envelope) AppendHeader(buffer []byte) []byte {
 func (e *Envelope) Parse(segment []byte) error {
 	*e = Envelope{}
 	input := cryptobyte.String(segment)
-	isValid := input.ReadUint8((*uint8)(&e.Form)) && e.Form >= FormData && e.Form <= FormHeld
+	isValid := input.ReadUint8((*uint8)(&e.Form)) && e.Form >= FormData && e.Form <= FormNotice
 	if isValid && e.IsOpen() {
 		isValid = input.ReadUint64((*uint64)(&e.Stream.Session)) && input.ReadUint32(&e.Stream.Number)
 	}

@@ -156,10 +156,10 @@ func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
 // PingCount returns the pings that were sent since the peer was last heard.
 func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
-// PostponeOpen repeats no open before deadline, because the listener holds one.
-func (m *Machine) PostponeOpen(deadline clock.Instant) {
-	if m.link == linkOpening {
-		m.recovery.overdueAt = max(m.recovery.overdueAt, deadline)
+// PostponeOpen adds delay to the timeout of an open.
+func (m *Machine) PostponeOpen(delay time.Duration) {
+	if m.link == linkOpening && m.recovery.overdueAt != clock.Never {
+		m.recovery.overdueAt = m.recovery.overdueAt.Add(delay)
 	}
 }
 

@@ -41,6 +41,11 @@ type Device struct {
 	// loginCount is the number of unanswered logins, for which heldResolves wait.
 	loginCount   int
 	heldResolves []*wirev1.DeviceMessage
+	// queuedOpens holds the channels whose open waits for its turn.
+	queuedOpens map[uint64]struct{}
+	// sentLoad is the last Load that the device was sent, at loadSentAt.
+	sentLoad   *wirev1.Load
+	loadSentAt clock.Instant
 
 	// The next three fields are from the device's pings.
 	keepalive  time.Duration
@@ -67,7 +72,7 @@ func (d *Device) handleFrame(now clock.Instant, frameType protocol.FrameType, fl
 		var header protocol.ChannelHeader
 		segment, err := header.Parse(payload)
 		if err == nil {
-			d.server.ingress.HandleSegment(now, d.client, flags, &header, segment)
+			d.handleSegment(now, flags, &header, segment)
 		}
 		return err == nil
 	case protocol.FrameRouted:
@@ -112,8 +117,10 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage)
 	case *wirev1.DeviceMessage_Present:
 		d.server.ingress.Present(now, d.client, body.Present.GetToken())
 	case *wirev1.DeviceMessage_Resolve:
+		d.sendLoad(now)
 		d.handleResolve(now, message)
 	case *wirev1.DeviceMessage_Close:
+		delete(d.queuedOpens, body.Close.GetChannel())
 		d.server.ingress.CloseChannel(now, d.client, body.Close)
 	case *wirev1.DeviceMessage_Unbind:
 		d.handleUnbind(now, body.Unbind)

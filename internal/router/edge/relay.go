@@ -2,13 +2,13 @@ package edge
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -16,16 +16,15 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// spendRequest takes one request to a controller from the key's budget, or returns why it cannot.
-func (d *Device) spendRequest(now clock.Instant) *apiv1.Error {
+// checkRequest returns why the device may not cause a request to a controller now, or nil.
+func (d *Device) checkRequest(now clock.Instant) *apiv1.Error {
 	if identity := ids.Identity(d.identity.IdentityId); d.server.pool.IsBlocked(identity) {
 		return apierror.ToProto(apierror.New(apierror.PermissionDenied, "identity_id=%d is blocked", identity))
 	}
-	if d.account.requests.AllowN(toTime(now), 1) {
-		return nil
+	if now < d.account.retryAt {
+		return d.account.refusal
 	}
-	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond, Message: fmt.Sprintf(
-		"the identity is over its budget at this router: limit=%d requests a second, burst=%d", requestRate, requestBurst)})
+	return nil
 }
 
 // relay sends the call's request to a controller, and answers the device with the error or with the result of convert.
@@ -38,6 +37,7 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 			return
 		}
 		if failure := reply.GetError(); failure != nil {
+			d.account.recordFailure(now, failure)
 			d.replyError(requestID, failure)
 		} else {
 			d.reply(requestID, convert(now, reply))
@@ -46,23 +46,20 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 			finish(now, reply)
 		}
 	}
-	refusal, size := d.spendRequest(now), call.Request.SizeVT()
-	if waitingSize := d.account.waitingSize + size; refusal == nil && waitingSize > maxWaitingSize {
-		refusal = apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond, Message: fmt.Sprintf(
-			"the identity has too many waiting requests at this router: size=%d limit=%d", waitingSize, maxWaitingSize)})
-	}
-	if refusal != nil {
-		call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
-		return
-	}
-	d.account.waitingSize += size
-	d.server.calls.Start(now, ids.Identity(d.identity.IdentityId), func(now clock.Instant) (hasStarted bool) {
-		d.account.waitingSize -= size
-		if !d.isRemoved {
+	d.server.Scheduler.Submit(now, uint64(d.identity.IdentityId), call.Request.SizeVT(), func(now clock.Instant, shed error) {
+		if refusal := cmp.Or(apierror.ToProto(shed), d.checkRequest(now)); refusal != nil {
+			call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
+		} else if !d.isRemoved {
 			d.server.pool.Call(now, call)
 		}
-		return !d.isRemoved
 	})
+}
+
+// recordFailure makes the router refuse a key that is over its budget, without a packet to a controller.
+func (a *account) recordFailure(now clock.Instant, failure *apiv1.Error) {
+	if failure != a.refusal && apierror.Code(failure.Code) == apierror.Overloaded {
+		a.refusal, a.retryAt = failure, now.Add(min(time.Duration(failure.RetryAfterMs)*time.Millisecond, overload.Lifetime))
+	}
 }
 
 func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1.LoginRequest) {

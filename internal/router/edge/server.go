@@ -8,11 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/fairness"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
@@ -20,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -27,12 +25,7 @@ const (
 	// maxConnectionCount is the limit for one key at one router. A key that its
 	// identity no longer has must not exhaust the limit of its successor.
 	maxConnectionCount = 256
-	// One key may cause requestRate requests to controllers a second, in bursts of requestBurst.
-	requestRate        = 1000
-	requestBurst       = 2 * egress.MaxBindCount
 	maxDeviceBatchSize = 4096
-	// maxWaitingSize bounds account.waitingSize.
-	maxWaitingSize = 4 << 20
 	// presenceDelay is how long a connect or a disconnect waits for others, and for the device's version and login, to share a report.
 	presenceDelay = 100 * time.Millisecond
 )
@@ -48,10 +41,10 @@ type Options struct {
 // account is what the connections of one key share.
 type account struct {
 	// devices is in order of connection.
-	devices  []*Device
-	requests *rate.Limiter
-	// waitingSize is the bytes of the key's requests that wait in Server.calls.
-	waitingSize int
+	devices []*Device
+	// refusal is a controller's last OVERLOADED for the key, which the router repeats until retryAt.
+	refusal *apiv1.Error
+	retryAt clock.Instant
 }
 
 // Server owns the device connections.
@@ -63,9 +56,8 @@ type Server struct {
 	egress  *egress.Egress
 
 	devices ordered.Map[*Device, *Device]
-	// accounts is keyed by token.KeyPrefix. An account outlives its last connection until its budget is full again.
-	accounts     map[uint64]*account
-	idleAccounts ordered.Map[uint64, uint64]
+	// accounts is keyed by token.KeyPrefix.
+	accounts map[uint64]*account
 	// unreported holds, for each key, the connection whose state reportTimer or the next heartbeat sends.
 	unreported  ordered.Map[uint64, *Device]
 	reportTimer clock.Timer
@@ -73,17 +65,13 @@ type Server struct {
 	announced *wirev1.Welcome
 	// hadController is whether a controller was available at the last check for an announcement.
 	hadController bool
-	// calls paces each identity's requests to controllers.
-	calls *fairness.Pacer
-	// sweptAt is when silent connections were last looked for.
-	sweptAt clock.Instant
 }
 
 // NewServer returns a Server with no connections.
-func NewServer(now clock.Instant, environment *machine.Environment, options Options) *Server {
+func NewServer(environment *machine.Environment, options Options) *Server {
 	s := &Server{
 		Environment: environment, pool: options.Pool, links: options.Links, ingress: options.Ingress, egress: options.Egress,
-		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{}, sweptAt: now, calls: fairness.NewPacer(&environment.Timers),
+		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{},
 	}
 	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
@@ -101,18 +89,18 @@ func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress s
 	case s.pool.IsRemoved():
 		return nil, errors.New("the cluster has removed this router")
 	case shared == nil:
-		shared = &account{requests: rate.NewLimiter(requestRate, requestBurst)}
+		shared = new(account)
 		s.accounts[keyPrefix] = shared
 	case len(shared.devices) >= maxConnectionCount:
 		return nil, fmt.Errorf("identity_id=%d has too many connections: limit=%d", identity.IdentityId, maxConnectionCount)
 	}
 	added := &Device{server: s, conn: conn, identity: identity, keyPrefix: keyPrefix, account: shared, sourceAddress: sourceAddress, keepalive: protocol.DeviceKeepalive}
-	added.client = s.ingress.Attach(conn, identity, sourceAddress, added.spendRequest)
+	added.client = s.ingress.Attach(conn, identity, sourceAddress, added.checkRequest)
 	shared.devices = append(shared.devices, added)
 	s.devices.Set(added, added)
-	s.idleAccounts.Delete(keyPrefix)
 	s.unreported.Set(keyPrefix, added)
 	s.Timers.ScheduleBy(&s.reportTimer, now.Add(presenceDelay))
+	added.sendLoad(now)
 	added.reply(0, newWelcomeMessage(s.newWelcome()))
 	return added, nil
 }
@@ -140,7 +128,7 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 		s.unreported.Set(device.keyPrefix, shared.devices[count-1])
 	} else {
 		s.unreported.Set(device.keyPrefix, device)
-		s.idleAccounts.Set(device.keyPrefix, device.keyPrefix)
+		delete(s.accounts, device.keyPrefix)
 	}
 }
 
@@ -186,22 +174,13 @@ func (s *Server) Announce() {
 
 // sweepDevices closes silent connections, and reports the changes of presence.
 func (s *Server) sweepDevices(now clock.Instant) {
-	// After a pause of this process, unread frames wait in the sockets.
-	wasPaused := now.Sub(s.sweptAt) > 2*protocol.HeartbeatInterval
-	s.sweptAt = now
 	for _, device := range s.devices.CloneValues() {
 		dueAt := device.conn.LastReceived().Add(device.keepalive)
-		if !wasPaused && now.Sub(dueAt) > protocol.KeepaliveGrace {
+		if now.Sub(dueAt) > protocol.KeepaliveGrace {
 			s.Remove(now, device, false)
 		} else if device.client.SessionExpiryMs() != device.reportedExpiryMs {
 			s.unreported.Set(device.keyPrefix, device)
 		}
-	}
-	for _, keyPrefix := range s.idleAccounts.Select(func(keyPrefix uint64) bool {
-		return s.accounts[keyPrefix].requests.TokensAt(toTime(now)) >= requestBurst
-	}) {
-		s.idleAccounts.Delete(keyPrefix)
-		delete(s.accounts, keyPrefix)
 	}
 	s.reportChanges(now)
 }
@@ -240,6 +219,3 @@ func (s *Server) newDeviceReport(now clock.Instant, isFull bool, devices []*Devi
 	}
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Devices{Devices: report}}
 }
-
-// toTime converts an Instant for rate.Limiter, which uses only differences.
-func toTime(now clock.Instant) time.Time { return time.Unix(0, int64(now)) }

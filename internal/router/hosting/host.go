@@ -69,6 +69,7 @@ func New(ctx context.Context, options Options) *Host {
 		Timers:      h.driver.Timers(),
 		Random:      random,
 		Offload:     h.driver.Offload,
+		AfterInput:  h.driver.AfterInput,
 		RefreshKeys: h.keys.sendRequest,
 	})
 	h.keys.initialize(h, random)

@@ -68,7 +68,7 @@ func (t *Ingress) closeTowardClient(now clock.Instant, closed *circuit, reason *
 	if code := apierror.Code(reason.GetCode()); code == apierror.PermissionDenied || code == apierror.Unauthenticated {
 		closed.client.conn.DropFlow(protocol.Flow{Circuit: closed.channel})
 	}
-	closed.client.sendClose(closed.channel, reason, false)
+	closed.client.SendClose(closed.channel, reason, false)
 	t.removeCircuit(now, closed, reason)
 }
 
@@ -217,6 +217,7 @@ func (t *Ingress) deliverSegment(now clock.Instant, target *listener, flags prot
 			Routed: &wirev1.Routed{Channel: found.channel, Path: path.IDs(), Sequence: found.sequence, Index: found.index},
 		}})
 	}
+	t.sendLoad(now, found.client, target, flow, flags)
 	found.client.conn.Send(flow, protocol.FrameChannel, flags, channel.Append(t.scratch[:0]), segment)
 }
 

@@ -37,8 +37,8 @@ type Client struct {
 	keyPrefix     uint64
 	sourceAddress string
 	shared        *identityState
-	// spendRequest takes one request to a controller from the device's budget, or returns why it cannot.
-	spendRequest func(now clock.Instant) *apiv1.Error
+	// checkRequest returns why the device may not cause a request to a controller now, or nil.
+	checkRequest func(now clock.Instant) *apiv1.Error
 	isDetached   bool
 
 	session  session
@@ -52,8 +52,8 @@ type Client struct {
 	resumedBindings map[ids.Binding]struct{}
 }
 
-// Attach adds a device's connection. spendRequest is called before each request to a controller that the device causes.
-func (t *Ingress) Attach(conn protocol.Conn, device *wirev1.Device, sourceAddress string, spendRequest func(clock.Instant) *apiv1.Error) *Client {
+// Attach adds a device's connection. checkRequest is called before each request to a controller that the device causes.
+func (t *Ingress) Attach(conn protocol.Conn, device *wirev1.Device, sourceAddress string, checkRequest func(clock.Instant) *apiv1.Error) *Client {
 	identity := ids.Identity(device.IdentityId)
 	shared := t.clientsByIdentity[identity]
 	if shared == nil {
@@ -62,7 +62,7 @@ func (t *Ingress) Attach(conn protocol.Conn, device *wirev1.Device, sourceAddres
 	}
 	client := &Client{
 		conn: conn, device: device, identity: identity, keyPrefix: token.KeyPrefix(device.PublicKey),
-		sourceAddress: sourceAddress, shared: shared, spendRequest: spendRequest,
+		sourceAddress: sourceAddress, shared: shared, checkRequest: checkRequest,
 	}
 	client.session.timer.Fire = func(now clock.Instant) { t.enforceSessionExpiry(now, client) }
 	shared.clients = append(shared.clients, client)
@@ -101,7 +101,7 @@ func (t *Ingress) HandleSegment(now clock.Instant, client *Client, flags protoco
 	case header.IsOpen && !header.IsRepeat:
 		t.handleOpen(now, client, flags, header, segment)
 	default:
-		client.sendClose(header.Channel, newError(apierror.CircuitLost, "the router has no circuit for channel=%d", header.Channel), false)
+		client.SendClose(header.Channel, newError(apierror.CircuitLost, "the router has no circuit for channel=%d", header.Channel), false)
 	}
 }
 
@@ -123,7 +123,8 @@ func (t *Ingress) CloseChannel(now clock.Instant, client *Client, request *wirev
 	t.removeCircuit(now, closed, reason)
 }
 
-func (c *Client) sendClose(channel uint64, reason *apiv1.Error, isUnsent bool) {
+// SendClose ends a channel. isUnsent says that none of its frames has left this router.
+func (c *Client) SendClose(channel uint64, reason *apiv1.Error, isUnsent bool) {
 	c.conn.SendMessage(protocol.Flow{Circuit: channel}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Close{
 		Close: &wirev1.CloseChannel{Channel: channel, Error: reason, IsUnsent: isUnsent},
 	}})

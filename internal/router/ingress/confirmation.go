@@ -35,7 +35,7 @@ func (t *Ingress) awaitConfirmation(now clock.Instant, client *Client, resume fu
 		return
 	}
 	check.isRequested = true
-	if client.spendRequest(now) != nil {
+	if client.checkRequest(now) != nil {
 		resume(now)
 		return
 	}

@@ -112,6 +112,9 @@ func (t *Ingress) sweep(now clock.Instant) {
 		t.abortCircuit(now, expired, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
 	t.sweepCache(now)
+	for _, known := range t.listeners {
+		known.removeExpiredLoad(now)
+	}
 	for _, entry := range t.routeEntries.Values() {
 		// A controller that was late with news of a link has left the entry without one of its egresses.
 		if !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval {

@@ -53,6 +53,8 @@ type listener struct {
 	// learnedPath is protocol.RouteLearned. It is offered to devices until learnedUntil.
 	learnedPath  protocol.Path
 	learnedUntil clock.Instant
+	// load is nil unless the host or a router on the way is overloaded.
+	load *listenerLoad
 	// inquiry is nil unless the ingress waits for an Acknowledgment.
 	inquiry *inquiry
 }

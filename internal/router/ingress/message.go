@@ -149,6 +149,10 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 			t.recordArrival(now, source, path)
 			t.handleAcknowledgment(now, source, message.RequestId)
 		}
+	case *wirev1.CircuitMessage_Load:
+		if source != nil {
+			t.handleLoad(now, source, path, body.Load)
+		}
 	case *wirev1.CircuitMessage_Denied:
 		if source != nil && source.hasEgress(path) {
 			t.handleDenied(now, source, body.Denied)

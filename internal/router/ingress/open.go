@@ -118,7 +118,7 @@ func readDialError(answer *wirev1.ControllerMessage) *apiv1.Error {
 
 func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
 	if refusal := client.checkOpenLimits(len(segment)); refusal != nil {
-		client.sendClose(header.Channel, refusal, true)
+		client.SendClose(header.Channel, refusal, true)
 		return
 	}
 	key := dialKey{service: header.Service}
@@ -142,9 +142,9 @@ func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.F
 		switch denial := client.session.denials[binding]; {
 		case open == nil:
 		case granted == nil:
-			client.sendClose(channel, readDialError(answer), true)
+			client.SendClose(channel, readDialError(answer), true)
 		case denial != nil && answer.GetDial().Index < denial.Index && !t.pool.HasCurrent():
-			client.sendClose(channel, denial, true)
+			client.SendClose(channel, denial, true)
 		default:
 			delete(client.session.denials, binding)
 			t.openCircuit(now, client, granted, open.flags, &open.header, open.segment)
@@ -194,7 +194,7 @@ func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey,
 		pending.waiters = append(pending.waiters, finish)
 		return
 	}
-	if refusal := client.spendRequest(now); refusal != nil {
+	if refusal := client.checkRequest(now); refusal != nil {
 		finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
 		return
 	}
@@ -247,9 +247,11 @@ func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *servic
 		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", header.Binding, granted.name)
 	case !isResumed && (target.weight == 0 || t.rankListener(now, target) > t.findBestRank(now, granted)):
 		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, header.Binding)
+	default:
+		refusal = t.refuseUninformedOpen(now, client, target, header.Channel)
 	}
 	if refusal != nil {
-		client.sendClose(header.Channel, refusal, true)
+		client.SendClose(header.Channel, refusal, true)
 		return
 	}
 	t.sendForward(now, t.addCircuit(now, client, target, header.Channel), flags, header, segment)

@@ -95,7 +95,7 @@ func (t *Ingress) Present(now clock.Instant, client *Client, sessionToken string
 	client.session.token = sessionToken
 	client.session.hasNewToken = true
 	client.session.firstCheck.isRequested = false
-	if client.spendRequest(now) == nil {
+	if client.checkRequest(now) == nil {
 		// A dial that follows at once confirms the session too.
 		t.sessionChecks.Add(client, now.Add(protocol.ReportInterval/4))
 	}

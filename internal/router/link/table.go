@@ -138,9 +138,20 @@ func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Fl
 		// Configurations change at different times, so this does not close the link.
 		return true
 	}
+	if header.Kind == protocol.KindOpen {
+		t.admitOpen(now, flags, header, frame, body)
+	} else {
+		t.routeFrame(now, flags, header, frame, body)
+	}
+	return true
+}
+
+// routeFrame delivers or forwards a valid frame, which consists of header and body.
+func (t *Table) routeFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, frame, body []byte) {
+	index := header.Path.Index(t.Self)
 	if index == header.Path.Len()-1 {
 		t.handler.HandleFrame(now, flags, header, body)
-		return true
+		return
 	}
 	var next *Link
 	if t.isTransit {
@@ -157,7 +168,6 @@ func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Fl
 	if next == nil || !next.isUp {
 		t.ReportUnreachable(now, header)
 	}
-	return true
 }
 
 // ReportUnreachable tells the source of a frame that its next link from this router is down.
@@ -165,8 +175,7 @@ func (t *Table) ReportUnreachable(now clock.Instant, failed *protocol.Header) {
 	if failed.Kind == protocol.KindUnreachable {
 		return
 	}
-	notice := failed.NewReply(protocol.KindUnreachable)
-	notice.Path = failed.Path.Prefix(failed.Path.Index(t.Self) + 1).Reverse()
+	notice := t.newNotice(failed, protocol.KindUnreachable)
 	notice.Identity = failed.Identity
 	notice.Sequence = failed.Sequence
 	t.Send(now, protocol.FlagUrgent, &notice, failed.Path.Append(nil))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 // Environment belongs to one start of one router. The parts that share it are
@@ -19,6 +20,8 @@ type Environment struct {
 	Timers clock.Queue
 	Random *rand.Rand
 	Logger *slog.Logger
+	// Scheduler admits opens, and requests to controllers.
+	Scheduler overload.Scheduler
 }
 
 // DrawDuration returns a uniform duration from low up to high.

@@ -62,6 +62,8 @@ func (r *Registry) collect(output chan<- prometheus.Metric, stats router.Stats) 
 	emit("links_up", "Links to other routers that are up.", prometheus.GaugeValue, float64(stats.LinksUp), nil)
 	emit("controllers_ready", "Connected controllers that are ready.", prometheus.GaugeValue, float64(stats.ControllersReady), nil)
 	emit("devices", "Connected devices.", prometheus.GaugeValue, float64(stats.Devices), nil)
+	emit("cpu_percent", "Share of its processors that the router used in the last second.", prometheus.GaugeValue, float64(stats.CPUPercent), nil)
+	emit("queue_delay_ms", "Longest wait of new work in the last second.", prometheus.GaugeValue, float64(stats.QueueDelay.Milliseconds()), nil)
 	emit("forwarded_frames_total", "Frames forwarded between links.", prometheus.CounterValue, float64(stats.ForwardedFrames), nil)
 	for kind, name := range eventNames {
 		if name != "" {

@@ -4,11 +4,14 @@ package node
 
 import (
 	"crypto/ecdh"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
@@ -19,12 +22,23 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+const (
+	// handshakeTurnLength handshakes, and the resumptions that follow them, take about as long as a turn of opens.
+	handshakeTurnLength = 4
+	// handshakeTimeout is half of a device's timeout, so that no public-key work is done for one that has given up.
+	handshakeTimeout = 5 * time.Second
+)
+
 // Options configures a Node.
 type Options struct {
 	Self        ids.Router
 	Incarnation ids.Incarnation
 	ClusterID   string
 	ExchangeKey *ecdh.PrivateKey
+	// Name identifies the router in refusals.
+	Name string
+	// AfterInput is as in overload.Config.
+	AfterInput overload.AfterInput
 	// Address is where links and devices reach the router.
 	Address string
 	// Clock counts suspend.
@@ -42,6 +56,14 @@ type Options struct {
 	DialRouter func(peer ids.Router, address string)
 }
 
+// Usage describes the load of a router between two heartbeats.
+type Usage struct {
+	// CPUPercent is the share of its processors that the process used.
+	CPUPercent uint32
+	// QueueDelay is the longest wait of new work.
+	QueueDelay time.Duration
+}
+
 // Node is one start of a router. It is not safe for concurrent use. Its owner calls
 // the methods of Pool, Links and Devices as connections open, deliver and close, and
 // calls Advance at Timers.Deadline. After each such call it calls Advance or Links.DeliverLocalFrames.
@@ -52,6 +74,10 @@ type Node struct {
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
 	Devices *edge.Server
+	// Handshakes admits the TLS handshakes of devices, by source address. Its turns alternate with those of Scheduler, so neither starves.
+	Handshakes overload.Scheduler
+	// Usage is from the last heartbeat.
+	Usage Usage
 
 	handleConfig func(config *wirev1.RouterConfig, isCurrent bool)
 }
@@ -62,6 +88,9 @@ func New(now clock.Instant, options Options) *Node {
 		Environment:  machine.Environment{Self: options.Self, Incarnation: options.Incarnation, Random: options.Random, Logger: options.Logger},
 		handleConfig: options.HandleConfig,
 	}
+	name := fmt.Sprintf("router %q", options.Name)
+	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, TurnLength: overload.OpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: options.AfterInput})
+	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, TurnLength: handshakeTurnLength, Timeout: handshakeTimeout, AfterInput: options.AfterInput})
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
 	n.Links = link.NewTable(environment, handler{n})
@@ -69,7 +98,7 @@ func New(now clock.Instant, options Options) *Node {
 		Pool: n.Pool, Links: n.Links, DisableCache: options.DisableTicketCache, Observer: options.Observer, DialRouter: options.DialRouter,
 	})
 	n.Egress = egress.New(now, environment, egress.Options{Pool: n.Pool, Links: n.Links, ClusterID: options.ClusterID, ExchangeKey: options.ExchangeKey})
-	n.Devices = edge.NewServer(now, environment, edge.Options{Pool: n.Pool, Links: n.Links, Ingress: n.Ingress, Egress: n.Egress})
+	n.Devices = edge.NewServer(environment, edge.Options{Pool: n.Pool, Links: n.Links, Ingress: n.Ingress, Egress: n.Egress})
 	n.Links.Configure(now, options.State.Config())
 	return n
 }
@@ -160,5 +189,6 @@ func (h handler) HandleRemoval(now clock.Instant) {
 func (h handler) NewHeartbeat() *wirev1.Heartbeat {
 	return &wirev1.Heartbeat{
 		CircuitCount: uint32(h.Ingress.Stats().CircuitCount + h.Egress.AccessCount()), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Epoch()),
+		CpuPercent: h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()),
 	}
 }

@@ -22,8 +22,8 @@ type handshakeLimiter struct {
 	sourceCounts map[netip.Prefix]int
 }
 
-// parseSource returns the IPv4 address or the IPv6 /64 network of address.
-func parseSource(address net.Addr) netip.Prefix {
+// ParseSource returns the IPv4 address or the IPv6 /64 network of address.
+func ParseSource(address net.Addr) netip.Prefix {
 	// All addresses that are not IP addresses count as one source.
 	endpoint, _ := netip.ParseAddrPort(address.String())
 	source := endpoint.Addr().Unmap()

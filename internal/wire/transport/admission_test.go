@@ -9,7 +9,7 @@ import (
 // fillLimiter starts handshakes from addresses until one is refused, and returns their number.
 func fillLimiter(limiter *handshakeLimiter, formatAddress func(index int) string) int {
 	count := 0
-	for limiter.tryAcquire(parseSource(&net.TCPAddr{IP: net.ParseIP(formatAddress(count)), Port: count})) {
+	for limiter.tryAcquire(ParseSource(&net.TCPAddr{IP: net.ParseIP(formatAddress(count)), Port: count})) {
 		count++
 	}
 	return count
@@ -28,7 +28,7 @@ func TestOneSourceCannotExcludeOthers(t *testing.T) {
 			if count := fillLimiter(&limiter, func(index int) string { return fmt.Sprintf("198.18.%d.%d", index/256, index%256) }); count != reservedHandshakes {
 				t.Errorf("other sources started %d handshakes, expected %d", count, reservedHandshakes)
 			}
-			limiter.release(parseSource(&net.TCPAddr{IP: net.ParseIP(formatAddress(0))}))
+			limiter.release(ParseSource(&net.TCPAddr{IP: net.ParseIP(formatAddress(0))}))
 			if count := fillLimiter(&limiter, func(int) string { return "192.0.2.2" }); count != 1 {
 				t.Errorf("%d handshakes started after one ended, expected 1", count)
 			}

@@ -182,7 +182,7 @@ func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn))
 			time.Sleep(50 * time.Millisecond)
 			continue
 		}
-		source := parseSource(conn.RemoteAddr())
+		source := ParseSource(conn.RemoteAddr())
 		if !pending.tryAcquire(source) {
 			_ = conn.Close()
 			continue

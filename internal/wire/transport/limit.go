@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/fairness"
 )
 
 const (
@@ -52,7 +51,7 @@ type inFlightLimit struct {
 	foreign queueDelays
 
 	// sharing says whether the hop carries the frames of several identities.
-	sharing fairness.Sharing
+	sharing sharing
 
 	reduction limitReduction
 	round     limitRound

@@ -1,6 +1,4 @@
-// Package fairness keeps one identity from taking the processors that it shares with others.
-// It is sans-I/O, and not safe for concurrent use. journal/isolation.md has the measurements.
-package fairness
+package transport
 
 import (
 	"time"
@@ -12,14 +10,14 @@ import (
 // sharedDuration is how long a resource counts as shared after two identities have used it in turn.
 const sharedDuration = time.Minute
 
-// Sharing tells whether a resource has more than one user. The zero value has had none.
-type Sharing struct {
+// sharing tells whether a hop has more than one user. The zero value has had none.
+type sharing struct {
 	lastIdentity ids.Identity
 	sharedUntil  clock.Instant
 }
 
 // RecordUse ignores identity 0, which is a node's own traffic.
-func (s *Sharing) RecordUse(now clock.Instant, identity ids.Identity) {
+func (s *sharing) RecordUse(now clock.Instant, identity ids.Identity) {
 	if identity == 0 || identity == s.lastIdentity {
 		return
 	}
@@ -30,4 +28,4 @@ func (s *Sharing) RecordUse(now clock.Instant, identity ids.Identity) {
 }
 
 // IsShared reports whether two identities have used the resource recently.
-func (s *Sharing) IsShared(now clock.Instant) bool { return s.sharedUntil != 0 && now < s.sharedUntil }
+func (s *sharing) IsShared(now clock.Instant) bool { return s.sharedUntil != 0 && now < s.sharedUntil }

@@ -1,0 +1,61 @@
+package edge
+
+import (
+	"bytes"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// handleSegment passes a segment to the ingress. The first open of a channel waits for its turn, and only an open that has had none is refused.
+func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
+	if _, isQueued := d.queuedOpens[header.Channel]; isQueued {
+		return
+	}
+	if header.IsOpen && !header.IsRepeat {
+		if d.sendLoad(now); !d.server.Scheduler.TryStart() {
+			d.queueOpen(now, flags, *header, bytes.Clone(segment))
+			return
+		}
+	}
+	d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
+}
+
+func (d *Device) queueOpen(now clock.Instant, flags protocol.Flags, header protocol.ChannelHeader, segment []byte) {
+	if d.queuedOpens == nil {
+		d.queuedOpens = map[uint64]struct{}{}
+	}
+	d.queuedOpens[header.Channel] = struct{}{}
+	d.server.Scheduler.Enqueue(now, uint64(d.identity.IdentityId), len(segment), func(now clock.Instant, refusal error) {
+		_, isOpen := d.queuedOpens[header.Channel]
+		if delete(d.queuedOpens, header.Channel); len(d.queuedOpens) == 0 {
+			d.queuedOpens = nil
+		}
+		switch {
+		case !isOpen || d.isRemoved:
+		case refusal != nil:
+			d.sendLoad(now)
+			d.client.SendClose(header.Channel, apierror.ToProto(refusal), true)
+		default:
+			d.server.ingress.HandleSegment(now, d.client, flags, &header, segment)
+		}
+	})
+}
+
+// sendLoad tells a device that starts new work of the router's level, if there is one.
+func (d *Device) sendLoad(now clock.Instant) {
+	load := d.server.Scheduler.TakeLoad(now)
+	if load == nil || load == d.sentLoad {
+		return
+	}
+	// A device that obeys a level can learn of its change from the next answer, which saves a write.
+	flags := protocol.FlagBackground
+	if d.sentLoad.GetIntervalUs() == 0 && load.IntervalUs != 0 || now.Sub(d.loadSentAt) >= overload.Lifetime {
+		flags = protocol.FlagUrgent
+	}
+	d.sentLoad, d.loadSentAt = load, now
+	d.conn.SendMessage(protocol.Flow{}, flags, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: load}})
+}

@@ -1,0 +1,35 @@
+package link
+
+import (
+	"bytes"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// admitOpen routes an open in its turn, and tells its ingress of this router's level. An open that
+// is shed is only dropped, because its copy on the other route may reach the host.
+func (t *Table) admitOpen(now clock.Instant, flags protocol.Flags, header *protocol.Header, frame, body []byte) {
+	if load := t.Scheduler.TakeNotice(now, header); load != nil {
+		notice := t.newNotice(header, protocol.KindMessage)
+		t.SendMessage(now, protocol.FlagUrgent, &notice, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Load{Load: load}})
+	}
+	if t.Scheduler.TryStart() {
+		t.routeFrame(now, flags, header, frame, body)
+		return
+	}
+	queued := bytes.Clone(frame)
+	t.Scheduler.Enqueue(now, uint64(header.Identity), len(queued), func(now clock.Instant, refusal error) {
+		if body, err := t.received.Parse(queued); err == nil && refusal == nil {
+			t.routeFrame(now, flags, &t.received, queued, body)
+		}
+	})
+}
+
+// newNotice returns the header of a frame from this router to the source of received.
+func (t *Table) newNotice(received *protocol.Header, kind protocol.Kind) protocol.Header {
+	notice := received.NewReply(kind)
+	notice.Path = received.Path.Prefix(received.Path.Index(t.Self) + 1).Reverse()
+	return notice
+}

@@ -1,0 +1,60 @@
+package router
+
+import (
+	"crypto/tls"
+	"hash/maphash"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/router/node"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+)
+
+// runAfterInput implements overload.AfterInput.
+func (r *Router) runAfterInput(step func(now clock.Instant)) {
+	go func() {
+		overload.AwaitInput()
+		r.runAndFlush(step)
+	}()
+}
+
+// admitDevices makes the public-key work of a device's TLS handshake wait for its turn. config has a GetConfigForClient, and is modified.
+func (r *Router) admitDevices(config *tls.Config) *tls.Config {
+	selectConfig, seed := config.GetConfigForClient, maphash.MakeSeed()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if !slices.Contains(hello.SupportedProtos, protocol.Edge) {
+			return selectConfig(hello)
+		}
+		source, refusals := maphash.Comparable(seed, transport.ParseSource(hello.Conn.RemoteAddr())), make(chan error, 1)
+		r.runStep(nil, func(now clock.Instant) {
+			r.node.Handshakes.Submit(now, source, 0, func(_ clock.Instant, refusal error) { refusals <- refusal })
+		})
+		select {
+		case refusal := <-refusals:
+			if refusal != nil {
+				return nil, refusal
+			}
+			return selectConfig(hello)
+		case <-hello.Context().Done():
+			return nil, hello.Context().Err()
+		}
+	}
+	return config
+}
+
+// sampleUsage keeps node.Usage current from now on. It requires mutex.
+func (r *Router) sampleUsage(sampledAt clock.Instant) {
+	usedBefore, _ := clock.ReadCPUTime()
+	r.node.Pool.RunAtHeartbeat(func(now clock.Instant) {
+		used, isExact := clock.ReadCPUTime()
+		r.node.Usage = node.Usage{QueueDelay: max(r.node.Scheduler.TakeMaxDelay(now), r.node.Handshakes.TakeMaxDelay(now))}
+		if available := now.Sub(sampledAt) * time.Duration(runtime.GOMAXPROCS(0)); isExact && available > 0 {
+			r.node.Usage.CPUPercent = uint32(min(100*(used-usedBefore)/available, 100))
+		}
+		usedBefore, sampledAt = used, now
+	})
+}
