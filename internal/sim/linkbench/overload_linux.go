@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +52,7 @@ type overloadOptions struct {
 	factors                             []float64
 	recoveryDuration                    time.Duration
 	seed                                uint64
+	herd                                herdOptions
 
 	logger *slog.Logger
 	// nodeCPUs are the processors of the node under test.
@@ -100,7 +100,7 @@ type nodeResult struct {
 func newOverloadCommand() *cobra.Command {
 	var options overloadOptions
 	command := &cobra.Command{
-		Use:   "overload --node ingress|transit|egress|host",
+		Use:   "overload --node ingress|transit|egress|host|herd",
 		Short: "Measure one node's capacity, and its goodput and recovery under overload",
 		Long: "Run the holdfast executable with one node in each process, pin the node under test, and offer it Poisson arrivals of\n" +
 			"connects from this program's SDK on the remaining processors. Use taskset to choose the processors. It needs root.",
@@ -114,11 +114,10 @@ func newOverloadCommand() *cobra.Command {
 				return err
 			}
 			debug.SetGCPercent(generatorGCPercent)
-			results, err := measureCases(command, &options.commonOptions, []role{role(options.node)}, options.measureNode)
-			if err != nil {
-				return err
+			if options.node == herdNode {
+				return runMeasurement(command, &options, options.measureHerd)
 			}
-			return options.write(command, results[0])
+			return runMeasurement(command, &options, options.measureNode)
 		},
 	}
 	options.addFlags(command)
@@ -135,25 +134,30 @@ func newOverloadCommand() *cobra.Command {
 	flags.Float64SliceVar(&options.factors, "factor", []float64{2, 10}, "offered load of each overload, over the capacity; 0 for none")
 	flags.DurationVar(&options.recoveryDuration, "recovery", 10*time.Second, "length of the normal load after each overload")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the arrivals")
+	options.herd.addFlags(flags)
 	return command
 }
 
 func (o *overloadOptions) validate() error {
-	return errors.Join(o.commonOptions.validate(),
-		checkChoices("node", []string{o.node}, string(roleIngress), string(roleTransit), string(roleEgress), string(roleHost)),
+	return errors.Join(o.commonOptions.validate(), o.herd.validate(),
+		checkChoices("node", []string{o.node}, string(roleIngress), string(roleTransit), string(roleEgress), string(roleHost), herdNode),
 		checkRange("cpus", []int{o.cpuCount}, 1, 1024), checkRange("competitors", []int{o.competitorCount}, 0, 100),
 		checkRange("peers", []int{o.peerCount}, 1, 200), checkRange("identities", []int{o.clientCount}, 1, 15_000),
 		checkRange("streams", []int{o.streamCount}, 1, 1_000_000), checkRange("rate", []float64{o.capacity}, 0, 1e6),
 		checkRange("factor", o.factors, 0, 100), checkRange("recovery", []time.Duration{o.recoveryDuration}, time.Second, time.Hour))
 }
 
-// write prints YAML for the table format too, which is one figure per line.
-func (o *overloadOptions) write(command *cobra.Command, result any) error {
+// runMeasurement prints YAML for the table format too, which is one figure per line.
+func runMeasurement[Result any](command *cobra.Command, o *overloadOptions, measure func(context.Context, *testbed.Testbed, role) (Result, error)) error {
+	results, err := measureCases(command, &o.commonOptions, []role{role(o.node)}, measure)
+	if err != nil {
+		return err
+	}
 	format := o.format
 	if format == output.Table {
 		format = output.YAML
 	}
-	return format.Write(command.OutOrStdout(), result, nil)
+	return format.Write(command.OutOrStdout(), results[0], nil)
 }
 
 // nodeBench is a running network whose load passes through one node.
@@ -181,10 +185,7 @@ func (o *overloadOptions) startBench(ctx context.Context, bed *testbed.Testbed, 
 	if err != nil {
 		return nil, err
 	}
-	b.load = &connectLoad{clients: b.clients, services: b.network.services, dialCounts: make([]atomic.Int64, o.clientCount), random: rand.New(rand.NewPCG(o.seed, 0))}
-	for index := range b.load.dialCounts {
-		b.load.dialCounts[index].Store(int64(index)) // This spreads the logins.
-	}
+	b.load = newConnectLoad(b.clients, b.network.services, rand.NewPCG(o.seed, 0))
 	return b, b.network.startCompetitors(o.competitorCount)
 }
 

@@ -48,6 +48,14 @@ type connectLoad struct {
 	random     *rand.Rand
 }
 
+func newConnectLoad(clients []*sdk.Client, services []string, source rand.Source) *connectLoad {
+	l := &connectLoad{clients: clients, services: services, dialCounts: make([]atomic.Int64, len(clients)), random: rand.New(source)}
+	for index := range l.dialCounts {
+		l.dialCounts[index].Store(int64(index)) // This spreads the logins.
+	}
+	return l
+}
+
 // offer runs phases back to back, whether or not earlier connects have ended, and returns the outcomes of each.
 func (l *connectLoad) offer(ctx context.Context, phases ...loadPhase) [][]outcome {
 	outcomes := make([][]outcome, len(phases))

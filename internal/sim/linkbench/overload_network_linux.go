@@ -51,10 +51,12 @@ type roleNetwork struct {
 	// nodes holds the processes, whose names are those of their routers or identities.
 	nodes    map[role][]*testbed.Process
 	services []string
+	// addresses holds each router's, by name.
+	addresses map[string]string
 }
 
 func startRoleNetwork(ctx context.Context, bed *testbed.Testbed, executable string, planned layout) (n *roleNetwork, err error) {
-	n = &roleNetwork{layout: planned, bed: bed, nodes: map[role][]*testbed.Process{}}
+	n = &roleNetwork{layout: planned, bed: bed, nodes: map[role][]*testbed.Process{}, addresses: map[string]string{}}
 	if n.namespace, _, _, err = new(isolationOptions).addNamespaces(bed); err != nil {
 		return nil, err
 	}
@@ -107,7 +109,8 @@ func (n *roleNetwork) startRouters(ctx context.Context) error {
 				fmt.Fprintf(&manifest, "- {kind: Router, name: %s, region: east, uplinks: [%s]}\n", name, strings.Join(transitNames, ", "))
 			}
 			port++
-			router, err := n.StartRouter(ctx, n.namespace, name, fmt.Sprintf("%s:%d", coreIP, port), kind == roleTransit)
+			n.addresses[name] = fmt.Sprintf("%s:%d", coreIP, port)
+			router, err := n.StartRouter(ctx, n.namespace, name, n.addresses[name], kind == roleTransit)
 			if err != nil {
 				return nil, err
 			}
@@ -147,14 +150,15 @@ func (n *roleNetwork) startHosts(ctx context.Context) error {
 }
 
 // startClients returns count logged-in SDK clients in this process, each with an identity of its own and the routers that listRouters names.
-func (n *roleNetwork) startClients(ctx context.Context, prefix string, count int, listRouters func(index int) []string) ([]*sdk.Client, error) {
+func (n *roleNetwork) startClients(ctx context.Context, prefix string, count int, listRouters func(index int) []string, options ...sdk.Option) ([]*sdk.Client, error) {
 	identityFiles, err := n.EnrollIdentities(ctx, prefix, count)
 	if err != nil {
 		return nil, err
 	}
 	clients := make([]*sdk.Client, count)
 	for index, identityFile := range identityFiles {
-		if clients[index], err = sdk.Open(ctx, identityFile, sdk.WithRouters(listRouters(index)...), sdk.WithNetwork(n.namespace)); err != nil {
+		defaults := []sdk.Option{sdk.WithRouters(listRouters(index)...), sdk.WithNetwork(n.namespace)}
+		if clients[index], err = sdk.Open(ctx, identityFile, append(defaults, options...)...); err != nil {
 			return nil, err
 		}
 		n.bed.AddCleanup(func() { clients[index].Close() })

@@ -79,6 +79,9 @@ func (p *Process) Kill() {
 	})
 }
 
+// Pause stops the process for good. Its sockets stay open, and answer nothing.
+func (p *Process) Pause() { _ = p.command.Process.Signal(syscall.SIGSTOP) }
+
 // ReadUsage fails once the process has exited.
 func (p *Process) ReadUsage() (Usage, error) {
 	entry, err := procfs.NewProc(p.command.Process.Pid)
