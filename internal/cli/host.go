@@ -3,9 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -85,7 +87,8 @@ func (a *application) newHostCommand() *cobra.Command {
 	flags.DurationVar(&healthInterval, "health-interval", relay.DefaultHealthInterval, "time between health checks; 0 disables them")
 	flags.DurationVar(&drainTimeout, "drain-timeout", defaultDrainTimeout, "time that open connections get to finish after SIGTERM")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
-		services, err := newHostedServices(overlay, backends, instance)
+		logger := a.newQueuedLogger()
+		services, err := newHostedServices(overlay, backends, instance, logger)
 		if err != nil {
 			return err
 		}
@@ -93,7 +96,7 @@ func (a *application) newHostCommand() *cobra.Command {
 		drainContext, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })
-		if err := tunnel.Host(ctx, services, drainTimeout, a.newQueuedLogger()); err != nil {
+		if err := tunnel.Host(ctx, services, drainTimeout, logger); err != nil {
 			return err
 		}
 		// The end of a reply may still be on its way to a slow client.
@@ -135,7 +138,7 @@ func parseBackends(uses []flagUse, healthInterval time.Duration) ([]relay.Option
 		case use.name == "proxy-protocol":
 			current.ProxyProtocol = use.value == "true"
 		case use.name == "health-url" && current.HealthURL != "":
-			return nil, fmt.Errorf("--health-url=%q follows %q for the same service", use.value, current.HealthURL)
+			return nil, fmt.Errorf("--health-url=%q follows %q for the same service", redactURL(use.value), redactURL(current.HealthURL))
 		case use.name == "health-url":
 			current.HealthURL = use.value
 		}
@@ -160,10 +163,10 @@ func parseBackends(uses []flagUse, healthInterval time.Duration) ([]relay.Option
 func checkBackend(backend relay.Options, earlier []relay.Options) error {
 	if backend.HealthURL != "" {
 		if parsed, err := url.Parse(backend.HealthURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return fmt.Errorf("--health-url=%q, expected an http or https URL", backend.HealthURL)
+			return fmt.Errorf("--health-url=%q, expected an http or https URL", redactURL(backend.HealthURL))
 		}
 		if backend.HealthInterval == 0 {
-			return fmt.Errorf("--health-url=%q has no effect with --health-interval=0", backend.HealthURL)
+			return fmt.Errorf("--health-url=%q has no effect with --health-interval=0", redactURL(backend.HealthURL))
 		}
 	}
 	if _, err := address.ParseTarget(backend.Target); err != nil && !backend.Forward {
@@ -177,17 +180,26 @@ func checkBackend(backend relay.Options, earlier []relay.Options) error {
 	return nil
 }
 
+// redactURL hides what may be a password, also in a URL that does not parse.
+func redactURL(text string) string {
+	if end := strings.LastIndex(text, "@"); end >= 0 {
+		return "xxxxx" + text[end:]
+	}
+	return text
+}
+
 func isUDPTarget(backend relay.Options) bool {
 	network, _, _ := address.SplitScheme(backend.Target)
 	return network == address.UDP
 }
 
 // newHostedServices joins the backends of each service.
-func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance string) ([]tunnel.HostedService, error) {
+func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance string, logger *slog.Logger) ([]tunnel.HostedService, error) {
 	var services []tunnel.HostedService
 	for _, options := range backends {
 		// listener is the service's latest. It is set before a connection is accepted.
 		var listener atomic.Pointer[sdk.Listener]
+		options.Logger = logger
 		options.GetRanges = func() (addresses, ports []string) {
 			service := listener.Load().Service()
 			return service.Addresses, service.Ports

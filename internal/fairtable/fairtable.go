@@ -65,6 +65,14 @@ func (t *Table[Source, Key, Value]) Add(source Source, key Key, value Value) (ev
 	if len(t.byKey) <= t.limit {
 		return evicted, false
 	}
+	return t.Evict()
+}
+
+// Evict removes the entry that Add would displace, unless the table is empty.
+func (t *Table[Source, Key, Value]) Evict() (evicted Value, didEvict bool) {
+	if len(t.byKey) == 0 {
+		return evicted, false
+	}
 	idlest := t.shares[0].getIdlest()
 	t.Remove(idlest.key)
 	return idlest.value, true

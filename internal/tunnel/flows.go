@@ -3,7 +3,6 @@ package tunnel
 import (
 	"bytes"
 	"cmp"
-	"container/list"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
@@ -28,8 +29,10 @@ const (
 	pendingOverhead = 64
 	// refusalDuration is how long a flow refuses datagrams after a failed dial, before one dials again.
 	refusalDuration = time.Second
-	// socketBufferSize is requested for a UDP socket that many flows share.
-	socketBufferSize = 4 << 20
+	// redialDelay is how long a flow's datagrams wait after its server's port was found closed.
+	redialDelay = 100 * time.Millisecond
+	// maxQuotedSize bounds what a flow keeps of its last datagram for Refuse.
+	maxQuotedSize = 512
 )
 
 // FlowKey identifies a UDP flow by the addresses of its datagrams.
@@ -38,36 +41,38 @@ type FlowKey struct {
 }
 
 // Flows maps UDP flows to overlay connections, as a NAT maps them to ports. It is safe for concurrent use.
-// At MaxConnections flows, a new one replaces the least recently used.
+// At MaxConnections flows, a new one replaces the least recently used of the source address that has the most.
 type Flows struct {
 	// Dial opens a flow's connection.
 	Dial DialFunc
 	// FindRoute returns false to refuse a new flow. It is called under the lock, so it must not block.
 	FindRoute func(FlowKey) (address.Route, bool)
 	// Reply sends a datagram from key.Destination to key.Source.
-	Reply  func(key FlowKey, payload []byte)
+	Reply func(key FlowKey, payload []byte)
+	// Refuse, if set, tells key.Source that the dial failed or the server's port is closed. payload is the start of its last datagram.
+	Refuse func(key FlowKey, payload []byte)
 	Logger *slog.Logger
 	// limit, if not 0, replaces MaxConnections.
 	limit int
 
 	// mutex guards the fields below and those of each flow.
 	mutex sync.Mutex
-	byKey map[FlowKey]*flow
-	// byUse holds each *flow of byKey, the least recently used first.
-	byUse        list.List
+	table *fairtable.Table[netip.Addr, FlowKey, *flow]
+	// pendingBytes is the sum over sourceBytes, which holds the waiting bytes of each source address.
 	pendingBytes int
+	sourceBytes  map[netip.Addr]int
 }
 
 type flow struct {
-	key     FlowKey
-	element *list.Element
-	cancel  context.CancelFunc
+	key    FlowKey
+	cancel context.CancelFunc
 	// usedAt is the time of the last datagram in either direction.
 	usedAt time.Time
 	// conn is nil until the dial has succeeded and pending has been sent.
 	conn net.Conn
 	// isRefused is set after a failed dial.
 	isRefused    bool
+	quoted       []byte
 	pending      []pendingDatagram
 	pendingBytes int
 }
@@ -81,15 +86,15 @@ type pendingDatagram struct {
 // A flow that it starts ends with ctx.
 func (f *Flows) Send(ctx context.Context, key FlowKey, payload []byte) bool {
 	f.mutex.Lock()
-	current := f.byKey[key]
-	if current == nil {
-		current = f.startFlow(ctx, key)
-	}
+	current := f.getOrStartFlow(ctx, key)
 	if current == nil || current.isRefused {
 		f.mutex.Unlock()
 		return false
 	}
 	f.markUsed(current)
+	if f.Refuse != nil {
+		current.quoted = append(current.quoted[:0], payload[:min(len(payload), maxQuotedSize)]...)
+	}
 	conn := current.conn
 	if conn == nil {
 		f.addPending(current, payload)
@@ -103,15 +108,15 @@ func (f *Flows) Send(ctx context.Context, key FlowKey, payload []byte) bool {
 
 func (f *Flows) markUsed(current *flow) {
 	current.usedAt = time.Now()
-	f.byUse.MoveToBack(current.element)
+	f.table.Touch(current.key)
 }
 
-// addPending drops the flow's oldest datagrams to make room.
+// addPending drops the flow's oldest datagrams to make room. A source may hold as many bytes as remain free.
 func (f *Flows) addPending(current *flow, payload []byte) {
 	current.pending = append(current.pending, pendingDatagram{bytes.Clone(payload), current.usedAt})
-	current.pendingBytes += len(payload) + pendingOverhead
-	f.pendingBytes += len(payload) + pendingOverhead
-	for len(current.pending) > 0 && (current.pendingBytes > maxPendingBytes || f.pendingBytes > maxTotalPendingBytes) {
+	f.chargePending(current, len(payload)+pendingOverhead)
+	source := current.key.Source.Addr()
+	for len(current.pending) > 0 && (current.pendingBytes > maxPendingBytes || f.sourceBytes[source] > maxTotalPendingBytes-f.pendingBytes) {
 		f.takePending(current)
 	}
 }
@@ -120,65 +125,110 @@ func (f *Flows) takePending(current *flow) pendingDatagram {
 	oldest := current.pending[0]
 	current.pending[0] = pendingDatagram{}
 	current.pending = current.pending[1:]
-	current.pendingBytes -= len(oldest.payload) + pendingOverhead
-	f.pendingBytes -= len(oldest.payload) + pendingOverhead
+	f.chargePending(current, -len(oldest.payload)-pendingOverhead)
 	return oldest
 }
 
-// startFlow returns nil if key has no route.
-func (f *Flows) startFlow(ctx context.Context, key FlowKey) *flow {
+func (f *Flows) chargePending(current *flow, byteCount int) {
+	current.pendingBytes += byteCount
+	f.pendingBytes += byteCount
+	source := current.key.Source.Addr()
+	if f.sourceBytes[source] += byteCount; f.sourceBytes[source] == 0 {
+		delete(f.sourceBytes, source)
+	}
+}
+
+// getOrStartFlow returns nil if key has no route.
+func (f *Flows) getOrStartFlow(ctx context.Context, key FlowKey) *flow {
+	if f.table == nil {
+		f.table = fairtable.New[netip.Addr, FlowKey, *flow](cmp.Or(f.limit, MaxConnections))
+		f.sourceBytes = map[netip.Addr]int{}
+	}
+	if existing, found := f.table.Get(key); found {
+		return existing
+	}
 	route, found := f.FindRoute(key)
 	if !found {
 		return nil
 	}
-	if f.byKey == nil {
-		f.byKey = map[FlowKey]*flow{}
-	}
-	if len(f.byKey) >= cmp.Or(f.limit, MaxConnections) {
-		f.remove(f.byUse.Front().Value.(*flow))
-	}
 	started := &flow{key: key}
 	ctx, started.cancel = context.WithCancel(ctx)
-	started.element = f.byUse.PushBack(started)
-	f.byKey[key] = started
-	go func() {
-		f.runFlow(ctx, started, route)
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.remove(started)
-	}()
+	if evicted, didEvict := f.table.Add(key.Source.Addr(), key, started); didEvict {
+		evicted.cancel()
+	}
+	go f.runFlow(ctx, started, route)
 	return started
 }
 
-func (f *Flows) remove(ended *flow) {
-	ended.cancel()
-	if f.byKey[ended.key] == ended {
-		delete(f.byKey, ended.key)
-		f.byUse.Remove(ended.element)
+// runFlow dials again whenever the flow's connection has ended and a datagram waits.
+func (f *Flows) runFlow(ctx context.Context, current *flow, route address.Route) {
+	defer current.cancel()
+	for hasPending := true; hasPending; {
+		if pause := f.useConnection(ctx, current, route); pause > 0 && ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(pause):
+			}
+		}
+		f.mutex.Lock()
+		if hasPending = len(current.pending) > 0 && ctx.Err() == nil; !hasPending {
+			f.removeFlow(current)
+		}
+		f.mutex.Unlock()
 	}
 }
 
-func (f *Flows) runFlow(ctx context.Context, current *flow, route address.Route) {
-	conn, err := f.Dial.DialWithTimeout(ctx, address.UDP, route)
+func (f *Flows) removeFlow(ended *flow) {
+	for len(ended.pending) > 0 {
+		f.takePending(ended)
+	}
+	if listed, _ := f.table.Get(ended.key); listed == ended {
+		f.table.Remove(ended.key)
+	}
+}
+
+// useConnection dials, relays replies until the connection ends, and returns the least time before the next dial.
+func (f *Flows) useConnection(ctx context.Context, current *flow, route address.Route) (pause time.Duration) {
+	conn, err := f.Dial.DialFor(ctx, current.key.Source, address.UDP, route, f.Logger)
 	f.finishDial(current, conn, err)
 	if err != nil {
 		if ctx.Err() == nil {
 			f.Logger.Warn("dial failed", "client", current.key.Source.String(), "network", address.UDP, "error", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(refusalDuration):
-			}
+			f.reportRefusal(current)
 		}
-		return
+		return refusalDuration
 	}
-	// The caller cancels ctx when the flow ends.
-	context.AfterFunc(ctx, func() { conn.Close() })
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	err = f.relayReplies(current, conn)
+	f.mutex.Lock()
+	current.conn = nil
+	f.mutex.Unlock()
+	// CONFLICT is the cause of an abort, which is how a host reports a closed port.
+	if errors.Is(err, apierror.Conflict) {
+		f.reportRefusal(current)
+		return redialDelay
+	}
+	return 0
+}
+
+func (f *Flows) reportRefusal(current *flow) {
+	f.mutex.Lock()
+	quoted := bytes.Clone(current.quoted)
+	f.mutex.Unlock()
+	if f.Refuse != nil {
+		f.Refuse(current.key, quoted)
+	}
+}
+
+// relayReplies returns nil once the flow is idle.
+func (f *Flows) relayReplies(current *flow, conn net.Conn) error {
 	for {
 		f.mutex.Lock()
 		idleAt := current.usedAt.Add(flowIdleTimeout)
 		f.mutex.Unlock()
 		if !idleAt.After(time.Now()) {
-			return
+			return nil
 		}
 		_ = conn.SetReadDeadline(idleAt)
 		err := relay.ReadDatagrams(conn, func(payload []byte) {
@@ -188,7 +238,7 @@ func (f *Flows) runFlow(ctx context.Context, current *flow, route address.Route)
 			f.Reply(current.key, payload)
 		})
 		if timeout, ok := errors.AsType[net.Error](err); !ok || !timeout.Timeout() || time.Now().Before(idleAt) {
-			return
+			return err
 		}
 	}
 }
@@ -211,30 +261,5 @@ func (f *Flows) finishDial(current *flow, conn net.Conn, dialError error) {
 	current.isRefused = dialError != nil
 	if dialError == nil {
 		current.conn = conn
-	}
-}
-
-// ForwardDatagrams gives each sender to socket its own flow to service, until ctx ends or the socket fails.
-func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, dial DialFunc, logger *slog.Logger) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { socket.Close() })
-	_ = socket.SetReadBuffer(socketBufferSize)
-	flows := &Flows{
-		Dial:      dial,
-		FindRoute: func(FlowKey) (address.Route, bool) { return address.Route{Service: service}, true },
-		Reply:     func(key FlowKey, payload []byte) { _, _ = socket.WriteToUDPAddrPort(payload, key.Source) },
-		Logger:    logger,
-	}
-	buffer := make([]byte, 64<<10)
-	for {
-		byteCount, source, err := socket.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		flows.Send(ctx, FlowKey{Source: source}, buffer[:byteCount])
 	}
 }

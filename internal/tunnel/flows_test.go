@@ -3,6 +3,7 @@ package tunnel
 import (
 	"context"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -142,7 +143,7 @@ func TestNewFlowReplacesLeastRecentlyUsed(t *testing.T) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.byKey) != 3 || f.byKey[newKey(2)] != nil {
-		t.Errorf("flows = %v, expected ports 1, 3 and 4", f.byKey)
+	if _, hasSecond := f.table.Get(newKey(2)); f.table.Len() != 3 || hasSecond {
+		t.Errorf("flows = %v, expected ports 1, 3 and 4", maps.Collect(f.table.All()))
 	}
 }

@@ -7,79 +7,90 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
 const (
 	// MaxConnections bounds the TCP connections, and separately the UDP flows, that one entry point serves at a time.
-	MaxConnections = 16384
-	// DialTimeout bounds each dial of a service.
-	DialTimeout      = 10 * time.Second
+	MaxConnections   = 16384
 	acceptRetryDelay = 50 * time.Millisecond
 )
-
-// DialFunc opens a "tcp" or "udp" connection on the overlay. A "udp" connection keeps
-// datagram boundaries, and its Write drops a datagram instead of blocking.
-type DialFunc func(ctx context.Context, network string, route address.Route) (net.Conn, error)
-
-// DialWithTimeout calls dial with DialTimeout.
-func (dial DialFunc) DialWithTimeout(ctx context.Context, network string, route address.Route) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
-	defer cancel()
-	return dial(ctx, network, route)
-}
 
 // Forward joins each connection of listener to a new connection to service.
 // It returns after ctx ends or the listener fails, and its connections have ended.
 // The end of ctx aborts open connections; closing the listener does not.
 func Forward(ctx context.Context, listener net.Listener, service string, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, func(incoming net.Conn) {
+	return serveConnections(ctx, listener, computeConnectionLimit(), func(ctx context.Context, incoming net.Conn, touch func()) {
 		relay.SetResetOnClose(incoming, true)
-		outgoing, err := dial.DialWithTimeout(ctx, address.TCP, address.Route{Service: service})
+		outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, address.Route{Service: service}, logger)
 		if err != nil {
 			logger.Warn("dial failed", "client", incoming.RemoteAddr().String(), "error", err)
 			relay.Abort(incoming)
 			return
 		}
-		PipeUntilCanceled(ctx, incoming, outgoing, logger)
+		PipeWithActivity(ctx, incoming, outgoing, touch, logger)
 	})
 }
 
 // PipeUntilCanceled is relay.Pipe that aborts both connections when ctx ends.
 func PipeUntilCanceled(ctx context.Context, incoming, outgoing net.Conn, logger *slog.Logger) {
+	PipeWithActivity(ctx, incoming, outgoing, nil, logger)
+}
+
+// PipeWithActivity is PipeUntilCanceled that calls touch whenever data passes.
+func PipeWithActivity(ctx context.Context, incoming, outgoing net.Conn, touch func(), logger *slog.Logger) {
 	client := incoming.RemoteAddr()
 	defer context.AfterFunc(ctx, func() {
 		relay.Abort(outgoing)
 		relay.Abort(incoming)
 	})()
-	if err := relay.Pipe(incoming, outgoing); err != nil {
+	if err := relay.Pipe(incoming, outgoing, touch); err != nil {
 		logger.Debug("connection aborted", "client", client, "error", err)
 	}
 }
 
-// serveConnections leaves connections beyond MaxConnections in the listener's backlog.
-func serveConnections(ctx context.Context, listener net.Listener, handle func(net.Conn)) error {
-	var handlers sync.WaitGroup
+// serveConnections makes room for a connection beyond limit by aborting
+// the idlest one of the source address that has the most. handle calls touch whenever its connection carries data.
+func serveConnections(ctx context.Context, listener net.Listener, limit int, handle func(ctx context.Context, conn net.Conn, touch func())) error {
+	var (
+		handlers sync.WaitGroup
+		// mutex guards table, and is a leaf.
+		mutex sync.Mutex
+		table = fairtable.New[netip.Addr, net.Conn, context.CancelFunc](limit)
+	)
 	defer handlers.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	semaphore := make(chan struct{}, MaxConnections)
+	runLocked := func(change func(net.Conn), conn net.Conn) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		change(conn)
+	}
 	for {
-		semaphore <- struct{}{}
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
+			connContext, abort := context.WithCancel(ctx)
+			mutex.Lock()
+			abortEvicted, didEvict := table.Add(getClientAddress(conn).Addr(), conn, abort)
+			mutex.Unlock()
+			if didEvict {
+				abortEvicted()
+			}
 			handlers.Go(func() {
-				defer func() { <-semaphore }()
-				defer context.AfterFunc(ctx, func() { relay.Abort(conn) })()
-				handle(conn)
+				defer abort()
+				defer runLocked(table.Remove, conn)
+				defer context.AfterFunc(connContext, func() { relay.Abort(conn) })()
+				handle(connContext, conn, func() { runLocked(table.Touch, conn) })
 			})
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
-			<-semaphore
 			time.Sleep(acceptRetryDelay)
 		case ctx.Err() != nil, errors.Is(err, net.ErrClosed):
 			return nil
@@ -87,4 +98,9 @@ func serveConnections(ctx context.Context, listener net.Listener, handle func(ne
 			return err
 		}
 	}
+}
+
+// computeConnectionLimit leaves an eighth of the file descriptors to the rest of the process.
+func computeConnectionLimit() int {
+	return min(MaxConnections, resources.GetDescriptorLimit(2*MaxConnections)*7/8)
 }

@@ -46,18 +46,18 @@ type TableFunc func(ctx context.Context) *address.Table
 // ServeSOCKS5 serves SOCKS5 CONNECT requests for a service's name, or for one of its
 // addresses and ports. It returns under the same conditions as Forward.
 func ServeSOCKS5(ctx context.Context, listener net.Listener, getTable TableFunc, dial DialFunc, logger *slog.Logger) error {
-	return serveConnections(ctx, listener, func(incoming net.Conn) {
-		outgoing, err := connectSOCKS5(ctx, incoming, getTable, dial)
+	return serveConnections(ctx, listener, computeConnectionLimit(), func(ctx context.Context, incoming net.Conn, touch func()) {
+		outgoing, err := connectSOCKS5(ctx, incoming, getTable, dial, logger)
 		if err != nil {
 			logger.Warn("SOCKS5 request failed", "client", incoming.RemoteAddr().String(), "error", err)
 			incoming.Close()
 			return
 		}
-		PipeUntilCanceled(ctx, incoming, outgoing, logger)
+		PipeWithActivity(ctx, incoming, outgoing, touch, logger)
 	})
 }
 
-func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, dial DialFunc) (net.Conn, error) {
+func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, dial DialFunc, logger *slog.Logger) (net.Conn, error) {
 	_ = incoming.SetDeadline(time.Now().Add(socksHandshakeTimeout))
 	if err := negotiateMethod(incoming); err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 		_ = writeReply(incoming, replyAddressTypeNotSupported)
 		return nil, fmt.Errorf("no service covers address=%s port=%d; use socks5h:// so that the client sends the service name", request.ip, request.port)
 	}
-	outgoing, err := dial(ctx, address.TCP, route)
+	outgoing, err := dial.DialFor(ctx, getClientAddress(incoming), address.TCP, route, logger)
 	if err != nil {
 		reply := byte(replyHostUnreachable)
 		if errors.Is(err, apierror.PermissionDenied) || errors.Is(err, apierror.Unauthenticated) {
@@ -82,6 +82,7 @@ func connectSOCKS5(ctx context.Context, incoming net.Conn, getTable TableFunc, d
 		}
 		return nil, errors.Join(err, writeReply(incoming, reply))
 	}
+	relay.SetResetOnClose(incoming, true)
 	if err := writeReply(incoming, replySucceeded); err != nil {
 		relay.Abort(outgoing)
 		return nil, err

@@ -41,7 +41,7 @@ func dialAddress(t *testing.T, remote net.Addr) net.Conn {
 
 func startEchoServer(t *testing.T) net.Listener {
 	listener := listenLoopback(t)
-	go serveConnections(t.Context(), listener, func(conn net.Conn) { //nolint:errcheck // Ends with the test.
+	go serveConnections(t.Context(), listener, MaxConnections, func(_ context.Context, conn net.Conn, _ func()) { //nolint:errcheck // Ends with the test.
 		_, _ = io.Copy(conn, conn)
 		conn.Close()
 	})

@@ -39,6 +39,7 @@ func (h *Host) startTerminator(now clock.Instant, config *wirev1.HostedTerminato
 		GetRanges:      t.getRanges,
 		ProxyProtocol:  config.ProxyProtocol,
 		HealthInterval: relay.DefaultHealthInterval,
+		Logger:         h.options.Logger,
 		Dial:           adaptNetwork(h.options.Network),
 	})
 	if err != nil {

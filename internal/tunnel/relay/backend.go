@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -56,6 +58,8 @@ type Options struct {
 	HealthURL string
 	// Dial, if set, replaces the operating system's sockets.
 	Dial DialFunc
+	// Logger, if set, records where each forwarded connection goes, which no router or controller sees.
+	Logger *slog.Logger
 }
 
 // Backend connects the incoming connections of one service to their server. It is safe for concurrent use.
@@ -65,6 +69,7 @@ type Backend struct {
 	target     address.Target
 	forwarding *forwarding
 	admission  admission
+	flows      *flowTable
 	// connectFailures starts a health check before the interval has elapsed.
 	connectFailures chan struct{}
 	// establishedCount counts the connections that the server has accepted and that are still open.
@@ -75,14 +80,14 @@ type Backend struct {
 func NewBackend(options Options) (*Backend, error) {
 	resources.Reserve()
 	backend := &Backend{
-		options: options, connectFailures: make(chan struct{}, 1),
+		options: options, connectFailures: make(chan struct{}, 1), flows: getProcessFlows(),
 		admission: admission{maxOpen: resources.GetDescriptorLimit(maxPorts), maxClosed: maxPorts},
 	}
 	if options.Forward {
 		if options.Target != "" || options.GetRanges == nil {
 			return nil, errors.New("forwarding takes the service's ranges and no target")
 		}
-		backend.forwarding = &forwarding{getRanges: options.GetRanges, open: map[*forwardedConn]struct{}{}}
+		backend.forwarding = &forwarding{getRanges: options.GetRanges, reachability: newReachability(), open: map[*forwardedConn]struct{}{}}
 		return backend, nil
 	}
 	var err error
@@ -103,44 +108,62 @@ func (b *Backend) Serve(ctx context.Context, client Conn) error {
 	if err != nil {
 		return reject(client, err)
 	}
-	holdsPort := false
-	defer func() { b.admission.release(client.PeerName(), target.Address, holdsPort) }()
 	server, err := b.connect(ctx, client, target)
+	if err != nil || target.Network == address.UDP {
+		// The table of flows bounds the established ones.
+		b.admission.release(client.PeerName(), target.Address, false)
+	}
 	if err != nil {
 		return reject(client, err)
 	}
+	holdsPort, err := b.relay(ctx, client, server, target)
+	if target.Network == address.TCP {
+		b.admission.release(client.PeerName(), target.Address, holdsPort)
+	}
+	return err
+}
+
+// relay serves a client that is connected to server. holdsPort says that server's port is left in TIME_WAIT.
+func (b *Backend) relay(ctx context.Context, client Conn, server net.Conn, target address.Target) (holdsPort bool, err error) {
 	b.establishedCount.Add(1)
 	defer b.establishedCount.Add(-1)
 	abort := func() {
 		Abort(server)
-		Abort(client)
+		if target.Network == address.TCP {
+			Abort(client)
+		}
 	}
 	defer context.AfterFunc(ctx, abort)()
 	if b.forwarding != nil {
-		defer b.forwarding.track(client, abort)()
+		defer b.forwarding.track(target, abort)()
+		if logger := b.options.Logger; logger != nil {
+			logger.Info("forwarding", "service", b.options.Service, "client", client.PeerName(), "network", target.Network,
+				"destination", target.Address, "server", server.RemoteAddr().String())
+		}
 	}
 
 	var header []byte
 	if b.options.ProxyProtocol {
 		header, err = formatProxyHeader(b.options.Service, client, server)
 	}
-	if err == nil && len(header) > 0 && client.Network() == address.TCP {
+	if err == nil && len(header) > 0 && target.Network == address.TCP {
 		_, err = server.Write(header)
 	}
 	if err != nil {
 		Abort(server)
-		return reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
+		return false, reject(client, apierror.New(apierror.Rejected, "send the PROXY header: %v", err))
 	}
 	if err := client.Confirm(); err != nil {
-		abort()
-		return err
+		Abort(server)
+		Abort(client)
+		return false, err
 	}
-	if client.Network() == address.UDP {
-		return pipeDatagrams(client, server, header)
+	if target.Network == address.UDP {
+		b.flows.add(client.PeerName(), server)
+		return false, b.flows.pipe(client, server, header)
 	}
-	clientEndedFirst, err := runPipe(client, server)
-	holdsPort = clientEndedFirst && hasTimeWait(server)
-	return err
+	clientEndedFirst, err := runPipe(client, server, nil)
+	return clientEndedFirst && hasTimeWait(server), err
 }
 
 // ErrNotServed matches the result of Serve for a client that it rejected.
@@ -153,23 +176,49 @@ func reject(client Conn, cause error) error {
 
 func (b *Backend) hasEstablished() bool { return b.establishedCount.Load() > 0 }
 
+// connect gives up when client does. If it expects a timeout, it rejects client after handoffDelay
+// and goes on, so that a success shows that the target is back.
 func (b *Backend) connect(ctx context.Context, client Conn, target address.Target) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	isTracked := b.forwarding != nil && target.Network == address.TCP
+	var handoff <-chan time.Time
+	if isTracked && b.forwarding.reachability.expectsTimeout(target.Address) {
+		handoff = time.After(handoffDelay)
+	}
+	handoffResult := make(chan error, 1)
 	go func() {
+		defer close(handoffResult)
 		select {
 		case <-client.Done():
 			cancel()
+		case <-handoff:
+			cause := &apierror.Error{Code: apierror.Rejected, RetryAfter: handoffDelay, Message: fmt.Sprintf(
+				"the host cannot reach its target: %s has not answered within %s, after earlier timeouts", target.Address, handoffDelay)}
+			_ = client.Reject(cause)
+			handoffResult <- cause
 		case <-ctx.Done():
 		}
 	}()
+	startedAt := time.Now()
 	server, err := b.dial(ctx, target, connectTimeout)
+	for errors.Is(err, syscall.EMFILE) && b.flows.evict() {
+		server, err = b.dial(ctx, target, connectTimeout)
+	}
+	cancel()
+	if isTracked {
+		b.forwarding.reachability.recordConnect(target.Address, time.Since(startedAt), err)
+	}
 	if err != nil {
 		select {
 		case b.connectFailures <- struct{}{}:
 		default:
 		}
 		return nil, apierror.New(apierror.Rejected, "the host cannot reach its target: %v", err)
+	}
+	if err := <-handoffResult; err != nil {
+		Abort(server)
+		return nil, err
 	}
 	SetResetOnClose(server, true)
 	return server, nil

@@ -14,7 +14,8 @@ const rangeCheckInterval = time.Second
 
 // forwarding enforces a service's addresses and ports, on new connections and on open ones.
 type forwarding struct {
-	getRanges func() (addresses, ports []string)
+	getRanges    func() (addresses, ports []string)
+	reachability *reachability
 
 	// mutex guards the fields below. No other lock is taken under it.
 	mutex sync.Mutex
@@ -27,9 +28,9 @@ type forwarding struct {
 }
 
 type forwardedConn struct {
-	client Conn
+	target address.Target
 	abort  func()
-	// checked is the last version of the ranges that covered client. Only checkOpenConnections uses it.
+	// checked is the last version of the ranges that covered target. Only checkOpenConnections uses it.
 	checked *address.Ranges
 }
 
@@ -55,9 +56,9 @@ func (f *forwarding) selectTarget(client Conn) (address.Target, error) {
 	return address.Target{Network: client.Network(), Address: destination.String()}, nil
 }
 
-// track calls abort if the ranges stop covering client before untrack is called.
-func (f *forwarding) track(client Conn, abort func()) (untrack func()) {
-	conn := &forwardedConn{client: client, abort: abort}
+// track calls abort if the ranges stop covering target before untrack is called.
+func (f *forwarding) track(target address.Target, abort func()) (untrack func()) {
+	conn := &forwardedConn{target: target, abort: abort}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.open[conn] = struct{}{}
@@ -89,7 +90,7 @@ func (f *forwarding) checkOpenConnections() {
 		f.mutex.Unlock()
 		for _, conn := range unchecked {
 			conn.checked = ranges
-			if _, err := ranges.Resolve(conn.client.Network(), conn.client.Destination()); err != nil {
+			if _, err := ranges.Resolve(conn.target.Network, conn.target.Address); err != nil {
 				conn.abort()
 			}
 		}

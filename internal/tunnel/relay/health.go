@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	proxyproto "github.com/pires/go-proxyproto"
+
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 )
 
@@ -91,7 +93,7 @@ func (b *Backend) waitUntilUnhealthy(ctx context.Context) (err error) {
 
 func (b *Backend) checkHealth(ctx context.Context) error {
 	if b.options.HealthURL != "" {
-		return checkURL(ctx, b.options.HealthURL)
+		return b.checkURL(ctx)
 	}
 	if b.hasEstablished() {
 		return nil
@@ -117,16 +119,18 @@ func (b *Backend) probeTarget(ctx context.Context) error {
 	return err
 }
 
-func checkURL(ctx context.Context, url string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func (b *Backend) checkURL(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, b.options.HealthURL, nil)
 	if err != nil {
 		return err
 	}
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
 	// The transport follows no redirect and ignores proxy environment variables.
 	transport := &http.Transport{DisableKeepAlives: true, TLSHandshakeTimeout: healthCheckTimeout, ResponseHeaderTimeout: healthCheckTimeout}
-	transport.DialContext = func(ctx context.Context, network, hostPort string) (net.Conn, error) {
-		return dialTimed(ctx, new(net.Dialer).DialContext, address.Target{Network: network, Address: hostPort}, healthCheckTimeout)
-	}
+	transport.DialContext = b.dialHealthServer
 	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
@@ -136,4 +140,19 @@ func checkURL(ctx context.Context, url string) error {
 		return fmt.Errorf("GET %s: status=%d", request.URL.Redacted(), response.StatusCode)
 	}
 	return nil
+}
+
+// dialHealthServer sends the PROXY header of a health check if the server's port is the target's, which requires one.
+func (b *Backend) dialHealthServer(ctx context.Context, network, hostPort string) (net.Conn, error) {
+	conn, err := dialTimed(ctx, new(net.Dialer).DialContext, address.Target{Network: network, Address: hostPort}, healthCheckTimeout)
+	checked, _ := address.ParseDestination(hostPort)
+	served, _ := address.ParseDestination(b.target.Address)
+	if err != nil || !b.options.ProxyProtocol || b.target.Network != address.TCP || checked.Port != served.Port {
+		return conn, err
+	}
+	if _, err := (&proxyproto.Header{Version: 2, Command: proxyproto.LOCAL}).WriteTo(conn); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }

@@ -28,16 +28,17 @@ type resetNotifier interface{ Done() <-chan struct{} }
 // EOF on one connection becomes a half-close of the other. A read error or a reset
 // aborts both, so that an application never mistakes a truncated stream for a
 // complete one. Pipe returns nil only if both directions ended with EOF.
-func Pipe(a, b net.Conn) error {
-	_, err := runPipe(a, b)
+// It calls touch, unless that is nil, whenever data passes.
+func Pipe(a, b net.Conn, touch func()) error {
+	_, err := runPipe(a, b, touch)
 	return err
 }
 
 // runPipe is Pipe that also reports whether the first direction to end was the one from a, with EOF.
-func runPipe(a, b net.Conn) (aEndedFirst bool, err error) {
+func runPipe(a, b net.Conn, touch func()) (aEndedFirst bool, err error) {
 	SetResetOnClose(a, true)
 	SetResetOnClose(b, true)
-	first, second := &endpoint{conn: a}, &endpoint{conn: b}
+	first, second := &endpoint{conn: a, touch: touch}, &endpoint{conn: b, touch: touch}
 	results := make(chan error, 2)
 	go func() { results <- copyUntilEOF(first, second) }()
 	go func() { results <- copyUntilEOF(second, first) }()
@@ -94,7 +95,8 @@ func SetResetOnClose(conn net.Conn, enabled bool) {
 
 // endpoint is one connection of a Pipe.
 type endpoint struct {
-	conn net.Conn
+	conn  net.Conn
+	touch func()
 	// isDraining is set once the other connection has refused a write.
 	isDraining atomic.Bool
 	// isComplete is set once every byte for conn has been written to it.
@@ -122,7 +124,7 @@ func copyUntilEOF(destination, source *endpoint) error {
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			if err = source.checkReset(); err == nil {
+			if err = source.checkEOF(); err == nil {
 				source.hasEnded.Store(true)
 				destination.closesFirst = !destination.hasEnded.Load()
 				err = closeWrite(destination.conn)
@@ -153,6 +155,9 @@ func (e *endpoint) startDraining() {
 }
 
 func (e *endpoint) write(data []byte) error {
+	if e.touch != nil {
+		e.touch()
+	}
 	if e.isDraining.Load() {
 		e.startDraining()
 	}
@@ -170,19 +175,20 @@ func (e *endpoint) close() {
 	e.conn.Close()
 }
 
-// checkReset distinguishes a real EOF from a TCP reset. The kernel reports
-// ECONNRESET to one system call only; if that was a write, reads return EOF.
-func (e *endpoint) checkReset() error {
+// checkEOF returns nil only if the peer has sent FIN. The kernel reports a reset, a timeout or an
+// ICMP error to one system call only; if that was a write, reads return EOF.
+func (e *endpoint) checkEOF() error {
 	if !isDisconnectedSocket(e.conn) {
 		return nil
 	}
 	// A write on a disconnected socket does not block, so neither does this lock.
 	e.writeMutex.Lock()
 	defer e.writeMutex.Unlock()
-	if errors.Is(e.writeError, syscall.ECONNRESET) {
-		return e.writeError
+	// Linux gives EPIPE for a reset that follows FIN. A deadline takes no error from the socket.
+	if errors.Is(e.writeError, syscall.EPIPE) || errors.Is(e.writeError, os.ErrDeadlineExceeded) {
+		return nil
 	}
-	return nil
+	return e.writeError
 }
 
 func closeWrite(conn net.Conn) error {

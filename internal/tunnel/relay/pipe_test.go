@@ -46,7 +46,7 @@ func startPipe(t *testing.T) (client, server *net.TCPConn, result <-chan error) 
 		inner[index] = conn
 	}
 	results := make(chan error, 1)
-	go func() { results <- Pipe(inner[0], inner[1]) }()
+	go func() { results <- Pipe(inner[0], inner[1], nil) }()
 	return outer[0], outer[1], results
 }
 

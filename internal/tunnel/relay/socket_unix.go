@@ -57,8 +57,10 @@ func isDisconnectedSocket(conn net.Conn) bool {
 	return err == nil && peerError != nil
 }
 
-// isICMPError reports whether a UDP socket's error describes one earlier datagram.
-func isICMPError(err error) bool {
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) ||
-		errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
+// isPortUnreachable reports whether the peer's machine has answered that nothing listens.
+func isPortUnreachable(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
+
+// isTransientICMPError reports whether a UDP socket's error describes only one earlier datagram.
+func isTransientICMPError(err error) bool {
+	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.EMSGSIZE)
 }

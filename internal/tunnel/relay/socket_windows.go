@@ -3,7 +3,8 @@ package relay
 import (
 	"errors"
 	"net"
-	"syscall"
+
+	"golang.org/x/sys/windows"
 )
 
 // readSocket declines, because overlapped I/O needs its buffer while it waits.
@@ -14,5 +15,10 @@ func (*readBuffer) readSocket(net.Conn) (data []byte, isSocket bool, err error) 
 // isDisconnectedSocket returns false, because Windows reports a reset to every later call.
 func isDisconnectedSocket(net.Conn) bool { return false }
 
-// isICMPError reports whether a UDP socket's error describes one earlier datagram.
-func isICMPError(err error) bool { return errors.Is(err, syscall.WSAECONNRESET) }
+// isPortUnreachable reports whether the peer's machine has answered that nothing listens.
+func isPortUnreachable(err error) bool {
+	return errors.Is(err, windows.WSAECONNREFUSED) || errors.Is(err, windows.WSAECONNRESET)
+}
+
+// isTransientICMPError reports whether a UDP socket's error describes only one earlier datagram.
+func isTransientICMPError(err error) bool { return errors.Is(err, windows.WSAENETRESET) }

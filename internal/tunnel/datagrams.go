@@ -1,0 +1,73 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+)
+
+// socketBufferSize is requested for a UDP socket that many flows share.
+const socketBufferSize = 4 << 20
+
+// ForwardDatagrams gives each sender to socket its own flow to service, until ctx ends or the socket fails.
+// A reply comes from the local address that its flow was sent to, which a connected client requires.
+func ForwardDatagrams(ctx context.Context, socket *net.UDPConn, service string, dial DialFunc, logger *slog.Logger) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { socket.Close() })
+	_ = socket.SetReadBuffer(socketBufferSize)
+	// The call for the other address family fails, and Windows has neither. The system then selects the source.
+	_ = ipv4.NewPacketConn(socket).SetControlMessage(ipv4.FlagDst, true)
+	_ = ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true)
+	flows := &Flows{
+		Dial:      dial,
+		FindRoute: func(FlowKey) (address.Route, bool) { return address.Route{Service: service}, true },
+		Reply: func(key FlowKey, payload []byte) {
+			// A broadcast or multicast address is no valid source.
+			if _, _, err := socket.WriteMsgUDPAddrPort(payload, encodeSource(key.Destination.Addr()), key.Source); err != nil {
+				_, _ = socket.WriteToUDPAddrPort(payload, key.Source)
+			}
+		},
+		Logger: logger,
+	}
+	buffer, control := make([]byte, 64<<10), make([]byte, 256)
+	for {
+		byteCount, controlSize, _, source, err := socket.ReadMsgUDPAddrPort(buffer, control)
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		flows.Send(ctx, FlowKey{Source: source, Destination: netip.AddrPortFrom(parseDestination(control[:controlSize]), 0)}, buffer[:byteCount])
+	}
+}
+
+// parseDestination returns the local address in a datagram's control messages, or the zero value.
+func parseDestination(control []byte) netip.Addr {
+	var (
+		version4 ipv4.ControlMessage
+		version6 ipv6.ControlMessage
+	)
+	_, _ = version4.Parse(control), version6.Parse(control)
+	if version4.Dst != nil {
+		version6.Dst = version4.Dst
+	}
+	ip, _ := netip.AddrFromSlice(version6.Dst)
+	return ip.Unmap()
+}
+
+// encodeSource returns the control message that sends a datagram from ip, or nil for the zero value.
+func encodeSource(ip netip.Addr) []byte {
+	if ip.Is4() {
+		return (&ipv4.ControlMessage{Src: ip.AsSlice()}).Marshal()
+	}
+	return (&ipv6.ControlMessage{Src: ip.AsSlice()}).Marshal()
+}
