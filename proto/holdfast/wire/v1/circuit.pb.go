@@ -198,7 +198,7 @@ type CircuitMessage_Closed struct {
 }
 
 type CircuitMessage_Probe struct {
-	// From an ingress. Answered by Acknowledgment.
+	// From an ingress. Answered by Acknowledgment. For binding 0 it tests the route, and the egress answers NoListener.
 	Probe *Probe `protobuf:"bytes,5,opt,name=probe,proto3,oneof"`
 }
 

@@ -289,6 +289,7 @@ type EdgeMessage struct {
 	//	*EdgeMessage_LostRouters
 	//	*EdgeMessage_Rebind
 	//	*EdgeMessage_RouteFailed
+	//	*EdgeMessage_Reachability
 	//	*EdgeMessage_Load
 	Body          isEdgeMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -474,6 +475,15 @@ func (x *EdgeMessage) GetRouteFailed() *RouteFailed {
 	return nil
 }
 
+func (x *EdgeMessage) GetReachability() *Reachability {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeMessage_Reachability); ok {
+			return x.Reachability
+		}
+	}
+	return nil
+}
+
 func (x *EdgeMessage) GetLoad() *Load {
 	if x != nil {
 		if x, ok := x.Body.(*EdgeMessage_Load); ok {
@@ -551,6 +561,10 @@ type EdgeMessage_RouteFailed struct {
 	RouteFailed *RouteFailed `protobuf:"bytes,18,opt,name=route_failed,json=routeFailed,proto3,oneof"`
 }
 
+type EdgeMessage_Reachability struct {
+	Reachability *Reachability `protobuf:"bytes,40,opt,name=reachability,proto3,oneof"`
+}
+
 type EdgeMessage_Load struct {
 	// Unrequested, to a device that starts new work while the router or a listener is overloaded.
 	Load *Load `protobuf:"bytes,50,opt,name=load,proto3,oneof"`
@@ -585,6 +599,8 @@ func (*EdgeMessage_LostRouters) isEdgeMessage_Body() {}
 func (*EdgeMessage_Rebind) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_RouteFailed) isEdgeMessage_Body() {}
+
+func (*EdgeMessage_Reachability) isEdgeMessage_Body() {}
 
 func (*EdgeMessage_Load) isEdgeMessage_Body() {}
 
@@ -865,8 +881,10 @@ type Offer struct {
 	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	Listeners []*OfferedListener     `protobuf:"bytes,2,rep,name=listeners,proto3" json:"listeners,omitempty"`
 	// An encoded Signed Grant, if a controller answered and the token does not list the service.
-	Grant         []byte `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Grant []byte `protobuf:"bytes,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Absent while the ingress reaches every listener.
+	Reachability  *Reachability `protobuf:"bytes,40,opt,name=reachability,proto3" json:"reachability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +947,86 @@ func (x *Offer) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Offer) GetReachability() *Reachability {
+	if x != nil {
+		return x.Reachability
+	}
+	return nil
+}
+
+// Reachability lists every listener of a service that the ingress does not reach, and replaces the previous
+// list. A device that has been given one gets each change, until it has been given an empty one.
+type Reachability struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId uint32                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// Listeners whose host does not answer. It may only be paused.
+	Silent []uint64 `protobuf:"fixed64,2,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	// Listeners whose egresses do not answer either, or do not hold them.
+	Gone []uint64 `protobuf:"fixed64,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	// The service's ticket has changed, so a Resolve may get another answer.
+	HasNewTicket  bool `protobuf:"varint,4,opt,name=has_new_ticket,json=hasNewTicket,proto3" json:"has_new_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reachability) Reset() {
+	*x = Reachability{}
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reachability) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reachability) ProtoMessage() {}
+
+func (x *Reachability) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reachability.ProtoReflect.Descriptor instead.
+func (*Reachability) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Reachability) GetServiceId() uint32 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *Reachability) GetSilent() []uint64 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *Reachability) GetGone() []uint64 {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+func (x *Reachability) GetHasNewTicket() bool {
+	if x != nil {
+		return x.HasNewTicket
+	}
+	return false
+}
+
 type OfferedListener struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Binding uint64                 `protobuf:"fixed64,1,opt,name=binding,proto3" json:"binding,omitempty"`
@@ -946,7 +1044,7 @@ type OfferedListener struct {
 
 func (x *OfferedListener) Reset() {
 	*x = OfferedListener{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1056,7 @@ func (x *OfferedListener) String() string {
 func (*OfferedListener) ProtoMessage() {}
 
 func (x *OfferedListener) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[7]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1069,7 @@ func (x *OfferedListener) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedListener.ProtoReflect.Descriptor instead.
 func (*OfferedListener) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{7}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OfferedListener) GetBinding() uint64 {
@@ -1032,7 +1130,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1142,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[8]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1155,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unbind) GetBinding() uint64 {
@@ -1097,7 +1195,7 @@ type Rebind struct {
 
 func (x *Rebind) Reset() {
 	*x = Rebind{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1207,7 @@ func (x *Rebind) String() string {
 func (*Rebind) ProtoMessage() {}
 
 func (x *Rebind) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[9]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1220,7 @@ func (x *Rebind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebind.ProtoReflect.Descriptor instead.
 func (*Rebind) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rebind) GetBinding() uint64 {
@@ -1141,7 +1239,7 @@ type LostRouters struct {
 
 func (x *LostRouters) Reset() {
 	*x = LostRouters{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1251,7 @@ func (x *LostRouters) String() string {
 func (*LostRouters) ProtoMessage() {}
 
 func (x *LostRouters) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[10]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1264,7 @@ func (x *LostRouters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRouters.ProtoReflect.Descriptor instead.
 func (*LostRouters) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostRouters) GetRouters() []*RouterIncarnation {
@@ -1189,7 +1287,7 @@ type Routed struct {
 
 func (x *Routed) Reset() {
 	*x = Routed{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1299,7 @@ func (x *Routed) String() string {
 func (*Routed) ProtoMessage() {}
 
 func (x *Routed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[11]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1312,7 @@ func (x *Routed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routed.ProtoReflect.Descriptor instead.
 func (*Routed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Routed) GetChannel() uint64 {
@@ -1245,7 +1343,7 @@ func (x *Routed) GetIndex() uint64 {
 	return 0
 }
 
-// RouteFailed says that a segment of the channel was lost on a protocol.Route that is down.
+// RouteFailed makes the channel leave a protocol.Route: it is down and has lost a segment, or the other is much faster.
 type RouteFailed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Channel       uint64                 `protobuf:"varint,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -1256,7 +1354,7 @@ type RouteFailed struct {
 
 func (x *RouteFailed) Reset() {
 	*x = RouteFailed{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1366,7 @@ func (x *RouteFailed) String() string {
 func (*RouteFailed) ProtoMessage() {}
 
 func (x *RouteFailed) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[12]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1379,7 @@ func (x *RouteFailed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteFailed.ProtoReflect.Descriptor instead.
 func (*RouteFailed) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouteFailed) GetChannel() uint64 {
@@ -1318,7 +1416,7 @@ type CloseChannel struct {
 
 func (x *CloseChannel) Reset() {
 	*x = CloseChannel{}
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1428,7 @@ func (x *CloseChannel) String() string {
 func (*CloseChannel) ProtoMessage() {}
 
 func (x *CloseChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[13]
+	mi := &file_holdfast_wire_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1441,7 @@ func (x *CloseChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannel.ProtoReflect.Descriptor instead.
 func (*CloseChannel) Descriptor() ([]byte, []int) {
-	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_holdfast_wire_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloseChannel) GetChannel() uint64 {
@@ -1387,7 +1485,7 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04keys\x18\r \x01(\v2\x1d.holdfast.wire.v1.KeysRequestH\x00R\x04keys\x123\n" +
 	"\x04path\x18\x0e \x01(\v2\x1d.holdfast.wire.v1.PathRequestH\x00R\x04pathB\x06\n" +
 	"\x04bodyJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\"\x9e\a\n" +
+	"\x10\v\"\xe4\a\n" +
 	"\vEdgeMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
@@ -1405,7 +1503,8 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\x04path\x18\x0f \x01(\v2\x1b.holdfast.wire.v1.PathReplyH\x00R\x04path\x12B\n" +
 	"\flost_routers\x18\x10 \x01(\v2\x1d.holdfast.wire.v1.LostRoutersH\x00R\vlostRouters\x122\n" +
 	"\x06rebind\x18\x11 \x01(\v2\x18.holdfast.wire.v1.RebindH\x00R\x06rebind\x12B\n" +
-	"\froute_failed\x18\x12 \x01(\v2\x1d.holdfast.wire.v1.RouteFailedH\x00R\vrouteFailed\x12,\n" +
+	"\froute_failed\x18\x12 \x01(\v2\x1d.holdfast.wire.v1.RouteFailedH\x00R\vrouteFailed\x12D\n" +
+	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityH\x00R\freachability\x12,\n" +
 	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadH\x00R\x04loadB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\r\"Y\n" +
@@ -1429,13 +1528,20 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
 	"\n" +
 	"skip_cache\x18\x03 \x01(\bR\tskipCache\x12\x1b\n" +
-	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\x93\x01\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\xd7\x01\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +
 	"\tlisteners\x18\x02 \x03(\v2!.holdfast.wire.v1.OfferedListenerR\tlisteners\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\fR\x05grant\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xba\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12B\n" +
+	"\freachability\x18( \x01(\v2\x1e.holdfast.wire.v1.ReachabilityR\freachability\"\x7f\n" +
+	"\fReachability\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\rR\tserviceId\x12\x16\n" +
+	"\x06silent\x18\x02 \x03(\x06R\x06silent\x12\x12\n" +
+	"\x04gone\x18\x03 \x03(\x06R\x04gone\x12$\n" +
+	"\x0ehas_new_ticket\x18\x04 \x01(\bR\fhasNewTicket\"\xba\x01\n" +
 	"\x0fOfferedListener\x12\x18\n" +
 	"\abinding\x18\x01 \x01(\x06R\abinding\x12\x1c\n" +
 	"\tstatement\x18\x02 \x01(\fR\tstatement\x12\x12\n" +
@@ -1480,7 +1586,7 @@ func file_holdfast_wire_v1_edge_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_edge_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_holdfast_wire_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*DeviceMessage)(nil),     // 0: holdfast.wire.v1.DeviceMessage
 	(*EdgeMessage)(nil),       // 1: holdfast.wire.v1.EdgeMessage
@@ -1489,68 +1595,71 @@ var file_holdfast_wire_v1_edge_proto_goTypes = []any{
 	(*Present)(nil),           // 4: holdfast.wire.v1.Present
 	(*Resolve)(nil),           // 5: holdfast.wire.v1.Resolve
 	(*Offer)(nil),             // 6: holdfast.wire.v1.Offer
-	(*OfferedListener)(nil),   // 7: holdfast.wire.v1.OfferedListener
-	(*Unbind)(nil),            // 8: holdfast.wire.v1.Unbind
-	(*Rebind)(nil),            // 9: holdfast.wire.v1.Rebind
-	(*LostRouters)(nil),       // 10: holdfast.wire.v1.LostRouters
-	(*Routed)(nil),            // 11: holdfast.wire.v1.Routed
-	(*RouteFailed)(nil),       // 12: holdfast.wire.v1.RouteFailed
-	(*CloseChannel)(nil),      // 13: holdfast.wire.v1.CloseChannel
-	(*LoginRequest)(nil),      // 14: holdfast.wire.v1.LoginRequest
-	(*LookupRequest)(nil),     // 15: holdfast.wire.v1.LookupRequest
-	(*RenewRequest)(nil),      // 16: holdfast.wire.v1.RenewRequest
-	(*BindRequest)(nil),       // 17: holdfast.wire.v1.BindRequest
-	(*KeysRequest)(nil),       // 18: holdfast.wire.v1.KeysRequest
-	(*PathRequest)(nil),       // 19: holdfast.wire.v1.PathRequest
-	(*v1.Error)(nil),          // 20: holdfast.v1.Error
-	(*LoginReply)(nil),        // 21: holdfast.wire.v1.LoginReply
-	(*LookupReply)(nil),       // 22: holdfast.wire.v1.LookupReply
-	(*RenewReply)(nil),        // 23: holdfast.wire.v1.RenewReply
-	(*BindReply)(nil),         // 24: holdfast.wire.v1.BindReply
-	(*KeysReply)(nil),         // 25: holdfast.wire.v1.KeysReply
-	(*PathReply)(nil),         // 26: holdfast.wire.v1.PathReply
-	(*Load)(nil),              // 27: holdfast.wire.v1.Load
-	(*Beacon)(nil),            // 28: holdfast.wire.v1.Beacon
-	(*RouterIncarnation)(nil), // 29: holdfast.wire.v1.RouterIncarnation
+	(*Reachability)(nil),      // 7: holdfast.wire.v1.Reachability
+	(*OfferedListener)(nil),   // 8: holdfast.wire.v1.OfferedListener
+	(*Unbind)(nil),            // 9: holdfast.wire.v1.Unbind
+	(*Rebind)(nil),            // 10: holdfast.wire.v1.Rebind
+	(*LostRouters)(nil),       // 11: holdfast.wire.v1.LostRouters
+	(*Routed)(nil),            // 12: holdfast.wire.v1.Routed
+	(*RouteFailed)(nil),       // 13: holdfast.wire.v1.RouteFailed
+	(*CloseChannel)(nil),      // 14: holdfast.wire.v1.CloseChannel
+	(*LoginRequest)(nil),      // 15: holdfast.wire.v1.LoginRequest
+	(*LookupRequest)(nil),     // 16: holdfast.wire.v1.LookupRequest
+	(*RenewRequest)(nil),      // 17: holdfast.wire.v1.RenewRequest
+	(*BindRequest)(nil),       // 18: holdfast.wire.v1.BindRequest
+	(*KeysRequest)(nil),       // 19: holdfast.wire.v1.KeysRequest
+	(*PathRequest)(nil),       // 20: holdfast.wire.v1.PathRequest
+	(*v1.Error)(nil),          // 21: holdfast.v1.Error
+	(*LoginReply)(nil),        // 22: holdfast.wire.v1.LoginReply
+	(*LookupReply)(nil),       // 23: holdfast.wire.v1.LookupReply
+	(*RenewReply)(nil),        // 24: holdfast.wire.v1.RenewReply
+	(*BindReply)(nil),         // 25: holdfast.wire.v1.BindReply
+	(*KeysReply)(nil),         // 26: holdfast.wire.v1.KeysReply
+	(*PathReply)(nil),         // 27: holdfast.wire.v1.PathReply
+	(*Load)(nil),              // 28: holdfast.wire.v1.Load
+	(*Beacon)(nil),            // 29: holdfast.wire.v1.Beacon
+	(*RouterIncarnation)(nil), // 30: holdfast.wire.v1.RouterIncarnation
 }
 var file_holdfast_wire_v1_edge_proto_depIdxs = []int32{
 	2,  // 0: holdfast.wire.v1.DeviceMessage.ping:type_name -> holdfast.wire.v1.Ping
-	14, // 1: holdfast.wire.v1.DeviceMessage.login:type_name -> holdfast.wire.v1.LoginRequest
-	15, // 2: holdfast.wire.v1.DeviceMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
-	16, // 3: holdfast.wire.v1.DeviceMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
-	17, // 4: holdfast.wire.v1.DeviceMessage.bind:type_name -> holdfast.wire.v1.BindRequest
-	8,  // 5: holdfast.wire.v1.DeviceMessage.unbind:type_name -> holdfast.wire.v1.Unbind
-	13, // 6: holdfast.wire.v1.DeviceMessage.close:type_name -> holdfast.wire.v1.CloseChannel
+	15, // 1: holdfast.wire.v1.DeviceMessage.login:type_name -> holdfast.wire.v1.LoginRequest
+	16, // 2: holdfast.wire.v1.DeviceMessage.lookup:type_name -> holdfast.wire.v1.LookupRequest
+	17, // 3: holdfast.wire.v1.DeviceMessage.renew:type_name -> holdfast.wire.v1.RenewRequest
+	18, // 4: holdfast.wire.v1.DeviceMessage.bind:type_name -> holdfast.wire.v1.BindRequest
+	9,  // 5: holdfast.wire.v1.DeviceMessage.unbind:type_name -> holdfast.wire.v1.Unbind
+	14, // 6: holdfast.wire.v1.DeviceMessage.close:type_name -> holdfast.wire.v1.CloseChannel
 	4,  // 7: holdfast.wire.v1.DeviceMessage.present:type_name -> holdfast.wire.v1.Present
 	5,  // 8: holdfast.wire.v1.DeviceMessage.resolve:type_name -> holdfast.wire.v1.Resolve
-	18, // 9: holdfast.wire.v1.DeviceMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
-	19, // 10: holdfast.wire.v1.DeviceMessage.path:type_name -> holdfast.wire.v1.PathRequest
-	20, // 11: holdfast.wire.v1.EdgeMessage.error:type_name -> holdfast.v1.Error
+	19, // 9: holdfast.wire.v1.DeviceMessage.keys:type_name -> holdfast.wire.v1.KeysRequest
+	20, // 10: holdfast.wire.v1.DeviceMessage.path:type_name -> holdfast.wire.v1.PathRequest
+	21, // 11: holdfast.wire.v1.EdgeMessage.error:type_name -> holdfast.v1.Error
 	3,  // 12: holdfast.wire.v1.EdgeMessage.welcome:type_name -> holdfast.wire.v1.Welcome
-	21, // 13: holdfast.wire.v1.EdgeMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	22, // 14: holdfast.wire.v1.EdgeMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	23, // 15: holdfast.wire.v1.EdgeMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	24, // 16: holdfast.wire.v1.EdgeMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	8,  // 17: holdfast.wire.v1.EdgeMessage.unbound:type_name -> holdfast.wire.v1.Unbind
-	11, // 18: holdfast.wire.v1.EdgeMessage.routed:type_name -> holdfast.wire.v1.Routed
-	13, // 19: holdfast.wire.v1.EdgeMessage.close:type_name -> holdfast.wire.v1.CloseChannel
+	22, // 13: holdfast.wire.v1.EdgeMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	23, // 14: holdfast.wire.v1.EdgeMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	24, // 15: holdfast.wire.v1.EdgeMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	25, // 16: holdfast.wire.v1.EdgeMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	9,  // 17: holdfast.wire.v1.EdgeMessage.unbound:type_name -> holdfast.wire.v1.Unbind
+	12, // 18: holdfast.wire.v1.EdgeMessage.routed:type_name -> holdfast.wire.v1.Routed
+	14, // 19: holdfast.wire.v1.EdgeMessage.close:type_name -> holdfast.wire.v1.CloseChannel
 	6,  // 20: holdfast.wire.v1.EdgeMessage.offer:type_name -> holdfast.wire.v1.Offer
-	25, // 21: holdfast.wire.v1.EdgeMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	26, // 22: holdfast.wire.v1.EdgeMessage.path:type_name -> holdfast.wire.v1.PathReply
-	10, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
-	9,  // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
-	12, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
-	27, // 26: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
-	28, // 27: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
-	7,  // 28: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
-	20, // 29: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
-	29, // 30: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
-	20, // 31: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 21: holdfast.wire.v1.EdgeMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	27, // 22: holdfast.wire.v1.EdgeMessage.path:type_name -> holdfast.wire.v1.PathReply
+	11, // 23: holdfast.wire.v1.EdgeMessage.lost_routers:type_name -> holdfast.wire.v1.LostRouters
+	10, // 24: holdfast.wire.v1.EdgeMessage.rebind:type_name -> holdfast.wire.v1.Rebind
+	13, // 25: holdfast.wire.v1.EdgeMessage.route_failed:type_name -> holdfast.wire.v1.RouteFailed
+	7,  // 26: holdfast.wire.v1.EdgeMessage.reachability:type_name -> holdfast.wire.v1.Reachability
+	28, // 27: holdfast.wire.v1.EdgeMessage.load:type_name -> holdfast.wire.v1.Load
+	29, // 28: holdfast.wire.v1.Welcome.beacon:type_name -> holdfast.wire.v1.Beacon
+	8,  // 29: holdfast.wire.v1.Offer.listeners:type_name -> holdfast.wire.v1.OfferedListener
+	7,  // 30: holdfast.wire.v1.Offer.reachability:type_name -> holdfast.wire.v1.Reachability
+	21, // 31: holdfast.wire.v1.Unbind.error:type_name -> holdfast.v1.Error
+	30, // 32: holdfast.wire.v1.LostRouters.routers:type_name -> holdfast.wire.v1.RouterIncarnation
+	21, // 33: holdfast.wire.v1.CloseChannel.error:type_name -> holdfast.v1.Error
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_edge_proto_init() }
@@ -1591,6 +1700,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 		(*EdgeMessage_LostRouters)(nil),
 		(*EdgeMessage_Rebind)(nil),
 		(*EdgeMessage_RouteFailed)(nil),
+		(*EdgeMessage_Reachability)(nil),
 		(*EdgeMessage_Load)(nil),
 	}
 	type x struct{}
@@ -1599,7 +1709,7 @@ func file_holdfast_wire_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_edge_proto_rawDesc), len(file_holdfast_wire_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
