@@ -9,10 +9,7 @@ import (
 
 var processBootID = rand.Text()
 
-// Now returns the process clock. Controllers are supported on Linux only.
-func (System) Now() Instant { return ReadProcessClock() }
-
-// BootID is random for each process, because Now restarts with the process.
+// BootID is random for each process. Only controllers need more, and they are supported on Linux only.
 func (System) BootID() string { return processBootID }
 
 // ReadCPUTime returns the CPU time of a process that has kept one core busy.
