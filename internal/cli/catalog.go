@@ -27,7 +27,13 @@ func watchTable(ctx context.Context, overlay *sdk.Client, logger *slog.Logger, u
 			}
 			services[index] = address.Service{Name: service.Name, Ranges: ranges}
 		}
-		update(address.NewTable(services))
+		table := address.NewTable(services)
+		for _, service := range services {
+			if table.IsAmbiguous(service.Name) {
+				logger.Warn("the service has no name in "+address.Zone+", because DNS cannot tell its name from another service's", "service", service.Name)
+			}
+		}
+		update(table)
 	}
 	return nil
 }

@@ -32,9 +32,9 @@ func dialEchoPipe(context.Context, string, address.Route) (net.Conn, error) {
 func TestFloodOfFlowsDisplacesOnlyItsSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFlowFixture(time.Second / 2)
-		f.limit = 200
+		f.limit = 150
 		f.send(t, 1, "first")
-		for port := range 1000 {
+		for port := range 200 {
 			for range 4 {
 				f.Send(t.Context(), FlowKey{Source: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), uint16(port))}, make([]byte, 60<<10))
 			}

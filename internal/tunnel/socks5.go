@@ -104,7 +104,7 @@ func (r connectRequest) findRoute(table *address.Table) (address.Route, bool) {
 	if r.ip.IsValid() {
 		return table.Lookup(address.TCP, destination)
 	}
-	if service := table.FindService(r.name); service != nil {
+	if service := table.FindService(r.name); service != nil && !strings.HasSuffix(address.FoldName(r.name), "."+address.Zone) {
 		return address.Route{Service: service.Name, Destination: destination}, true
 	}
 	if host, err := address.ParseHost(r.name); err == nil {

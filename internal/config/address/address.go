@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/idna"
 )
@@ -64,6 +65,19 @@ func parseName(text string) (string, error) {
 		return "", fmt.Errorf("it is neither an IP address nor a host name")
 	}
 	return name, nil
+}
+
+// CheckCharacters refuses the typographic quotes, dashes and symbols that a document puts into an address. ParseHost
+// accepts them as an international name, because earlier releases stored such addresses beside valid ones.
+func CheckCharacters(text string) error {
+	// These are the dots that IDNA maps, and the punctuation that it allows within words.
+	const namePunctuation = "。．｡·・͵׳״"
+	for _, character := range text {
+		if character > unicode.MaxASCII && unicode.In(character, unicode.P, unicode.S, unicode.Z) && !strings.ContainsRune(namePunctuation, character) {
+			return fmt.Errorf("%.*q has %q (%U), which is not allowed in an address", maxQuotedLength, text, character, character)
+		}
+	}
+	return nil
 }
 
 // Host is a host name or an IP address. At most one field is set.

@@ -118,3 +118,20 @@ func TestLookupChoosesOneWinner(t *testing.T) {
 		t.Errorf("ListDomains = %v, expected %v", domains, expected)
 	}
 }
+
+func TestAmbiguousZoneNameReachesNoService(t *testing.T) {
+	site, _ := ParseRanges([]string{"printer", "10.0.0.5"}, nil)
+	plain, _ := ParseRanges(nil, nil)
+	table := NewTable([]Service{{"WMS", plain}, {"wms", plain}, {"Payroll", plain}, {"site", site}, {"printer.site", plain}})
+	for name, expected := range map[string]string{
+		"WMS": "", "wms": "", "payroll": "Payroll", "printer.site": "", "10-0-0-5.site": "site", "site": "site",
+	} {
+		host, _ := ParseHost(name + "." + Zone)
+		if route, _ := table.Lookup(TCP, Destination{Host: host, Port: 80}); route.Service != expected {
+			t.Errorf("%s.%s reaches %q, expected %q", name, Zone, route.Service, expected)
+		}
+	}
+	if exact, folded := table.FindService("WMS"), table.FindService("Wms"); exact.Name != "WMS" || folded != nil {
+		t.Errorf("FindService = %v for WMS and %v for Wms, expected WMS and nil", exact, folded)
+	}
+}

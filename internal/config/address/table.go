@@ -21,8 +21,8 @@ type Service struct {
 // narrowest port range, then the first name in byte order.
 type Table struct {
 	byName map[string]*Service
-	// byFoldedName holds the first service in byte order for each FoldName.
-	byFoldedName map[string]*Service
+	// byFoldedName holds the services of each FoldName.
+	byFoldedName map[string][]*Service
 	// byPattern lists services in byte order of their names.
 	byPattern map[pattern][]*Service
 	// prefixLengths lists the distinct lengths of subnets in descending order.
@@ -31,14 +31,13 @@ type Table struct {
 
 // NewTable indexes services.
 func NewTable(services []Service) *Table {
-	table := &Table{byName: map[string]*Service{}, byFoldedName: map[string]*Service{}, byPattern: map[pattern][]*Service{}}
+	table := &Table{byName: map[string]*Service{}, byFoldedName: map[string][]*Service{}, byPattern: map[pattern][]*Service{}}
 	sorted := slices.SortedFunc(slices.Values(services), func(a, b Service) int { return cmp.Compare(a.Name, b.Name) })
 	for index := range sorted {
 		service := &sorted[index]
 		table.byName[service.Name] = service
-		if folded := FoldName(service.Name); table.byFoldedName[folded] == nil {
-			table.byFoldedName[folded] = service
-		}
+		folded := FoldName(service.Name)
+		table.byFoldedName[folded] = append(table.byFoldedName[folded], service)
 		for _, entry := range service.Ranges.patterns {
 			table.byPattern[entry] = append(table.byPattern[entry], service)
 			if entry.prefix.IsValid() && !slices.Contains(table.prefixLengths, entry.prefix.Bits()) {
@@ -51,10 +50,16 @@ func NewTable(services []Service) *Table {
 	return table
 }
 
-// FindService returns the service with this exact name or else with the same FoldName, or nil.
+// FindService returns the service with this exact name or else the only one with the same FoldName, or nil.
 func (t *Table) FindService(name string) *Service {
-	return cmp.Or(t.byName[name], t.byFoldedName[FoldName(name)])
+	if matches := t.byFoldedName[FoldName(name)]; t.byName[name] == nil && len(matches) == 1 {
+		return matches[0]
+	}
+	return t.byName[name]
 }
+
+// IsAmbiguous reports whether the service's name differs from another's only in what DNS ignores. It then has no name in Zone.
+func (t *Table) IsAmbiguous(service string) bool { return len(t.byFoldedName[FoldName(service)]) > 1 }
 
 // Route is the result of a lookup: what to dial.
 type Route struct {
@@ -123,25 +128,30 @@ func (t *Table) listCandidates(host Host) iter.Seq[[]*Service] {
 	}
 }
 
-// parseZoneName returns a nil service unless name is one of the two forms in Zone.
-func (t *Table) parseZoneName(name string) (*Service, Host) {
+// parseZoneName returns a nil service unless name is one of the two forms in Zone, and can be read in only one way.
+// Browsers and resolvers change a name's case, so that cannot select among services.
+func (t *Table) parseZoneName(name string) (found *Service, foundHost Host) {
 	relative, isInZone := strings.CutSuffix(name, "."+Zone)
 	if !isInZone {
 		return nil, Host{}
 	}
-	if service := t.FindService(relative); service != nil {
-		return service, Host{}
-	}
-	for offset, character := range relative {
-		if character != '.' {
+	matchCount := 0
+	for offset := -1; offset < len(relative); offset++ {
+		if offset >= 0 && relative[offset] != '.' {
 			continue
 		}
-		service := t.FindService(relative[offset+1:])
-		if host := parseZoneHost(relative[:offset]); service != nil && service.Ranges.CoversHost(host) {
-			return service, host
+		host := parseZoneHost(relative[:max(offset, 0)])
+		for _, service := range t.byFoldedName[FoldName(relative[offset+1:])] {
+			if offset < 0 || service.Ranges.CoversHost(host) {
+				found, foundHost = service, host
+				matchCount++
+			}
 		}
 	}
-	return nil, Host{}
+	if matchCount != 1 {
+		return nil, Host{}
+	}
+	return found, foundHost
 }
 
 func parseZoneHost(text string) Host {

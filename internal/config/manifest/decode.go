@@ -26,6 +26,9 @@ const (
 // nameFields lists the fields whose strings are names or attributes.
 var nameFields = []protoreflect.Name{"name", "attributes", "names", "any_of", "all_of", "uplinks", "service", "router", "host", "provider"}
 
+// verbatimFields lists the fields that programs write, and whose strings may have any form.
+var verbatimFields = []protoreflect.Name{"jwks", "subject"}
+
 // decoder fills protobuf messages from YAML nodes.
 type decoder struct {
 	file               *textfile.File
@@ -174,6 +177,9 @@ func (d *decoder) decodeField(message protoreflect.Message, field protoreflect.F
 	if field.Message() != nil && field.Message().Name() == "Selector" {
 		message.Mutable(field).Message().Interface().(*apiv1.Selector).Source = d.file.FormatSource(input.key.Line)
 	}
+	if value := followAlias(input.value); field.Name() == "ports" && (isNull(value) || value.Kind == yaml.SequenceNode && len(value.Content) == 0) {
+		return d.file.NewError(input.key.Line, "ports is empty; list at least one, or omit the field to allow every TCP port")
+	}
 	if isNull(input.value) {
 		return nil
 	}
@@ -226,6 +232,10 @@ func (d *decoder) decodeValue(field protoreflect.FieldDescriptor, node *yaml.Nod
 			return value, d.file.NewError(node.Line, "%s", apierror.ToProto(err).Message)
 		}
 		return value, checkPunctuation(d.file, node.Line, string(field.Name()), node.Value)
+	}
+	// The error omits the value, which may be a secret.
+	if err := textfile.CheckPasted(node.Value); err != nil && field.Kind() == protoreflect.StringKind && !slices.Contains(verbatimFields, field.Name()) {
+		return value, d.file.NewError(node.Line, "%s is invalid: %v", field.Name(), err)
 	}
 	return value, nil
 }

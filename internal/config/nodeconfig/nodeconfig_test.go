@@ -31,6 +31,7 @@ func TestLoadNamesFileAndLine(t *testing.T) {
 		{"wildcard without advertise", validFields + "listen: 0.0.0.0:1\n", "node.yaml:3: listen:"},
 		{"advertised port 0", validFields + "listen: a:0\n", "node.yaml:3: listen:"},
 		{"home directory", "credentials: ~/c.pem\nlisten: a:1\n", `node.yaml:1: credentials: "~/c.pem" is not expanded`},
+		{"pasted path", "credentials: “/etc/c.pem”\nlisten: a:1\n", "typographic quotes"},
 		{"log level", validFields + "listen: a:1\nlog_level: loud\n", "node.yaml:4: log_level:"},
 		{"later version", "version: 2\n", "node.yaml:1: version:"},
 		{"wrong type", validFields + "listen: [1]\n", "node.yaml:3: "},

@@ -91,6 +91,9 @@ func (f *File) DecodeMapping(target any) (fieldLines map[string]int, err error) 
 	} else if !errors.Is(err, io.EOF) {
 		return nil, f.describeYAMLError(1, "invalid YAML: ", err.Error())
 	}
+	if err := f.checkPastedValues(mapping); err != nil {
+		return nil, err
+	}
 	fieldLines = map[string]int{}
 	for index := 0; index < len(mapping.Content); index += 2 {
 		fieldLines[mapping.Content[index].Value] = mapping.Content[index].Line

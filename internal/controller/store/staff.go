@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
+	"github.com/wirrin-logistics/holdfast/internal/config/textfile"
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -158,7 +160,7 @@ func validateProvider(provider *apiv1.OidcProvider) error {
 func validateProviders(transaction *apiv1.Transaction) error {
 	for _, object := range transaction.Puts {
 		if provider := object.GetOidcProvider(); provider != nil {
-			if err := cmp.Or(validateKeySet(provider.Jwks), oidc.CheckRestricted(provider)); err != nil {
+			if err := cmp.Or(validateKeySet(provider.Jwks), oidc.CheckRestricted(provider), checkPastedFields(provider)); err != nil {
 				return locateObjectError(newInvalid("%v", err), object)
 			}
 		}
@@ -166,6 +168,22 @@ func validateProviders(transaction *apiv1.Transaction) error {
 	for _, update := range transaction.Updates {
 		if err := validateKeySet(update.GetSetProviderKeys().GetJwks()); err != nil {
 			return newInvalid("%v", err)
+		}
+	}
+	return nil
+}
+
+func checkPastedFields(provider *apiv1.OidcProvider) error {
+	values := append([]string{provider.Issuer, provider.Audience, provider.NameClaim}, provider.Scopes...)
+	for _, mapping := range provider.Mappings {
+		values = append(values, mapping.GetClaim(), mapping.GetValue())
+	}
+	for _, required := range provider.RequiredClaims {
+		values = append(values, required.GetClaim(), required.GetValue())
+	}
+	for _, value := range values {
+		if err := textfile.CheckPasted(value); err != nil {
+			return fmt.Errorf("%+.64q: %w", value, err)
 		}
 	}
 	return nil

@@ -26,6 +26,11 @@ func validateAddressSyntax(objects []*apiv1.Object) error {
 		if _, err := address.ParseRanges(object.GetService().GetAddresses(), object.GetService().GetPorts()); err != nil {
 			return locateObjectError(newInvalid("%v", err), object)
 		}
+		for _, text := range append([]string{object.GetTerminator().GetTarget()}, object.GetService().GetAddresses()...) {
+			if err := address.CheckCharacters(text); err != nil {
+				return locateObjectError(newInvalid("%v", err), object)
+			}
+		}
 		if target := object.GetTerminator().GetTarget(); target != "" {
 			if _, err := address.ParseTarget(target); err != nil {
 				return locateObjectError(newInvalid("target %v", err), object)
