@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/testbed"
 	"github.com/wirrin-logistics/holdfast/internal/sim/workload"
@@ -28,6 +29,7 @@ const (
 	residentRate     = 100
 	// remoteConnectDelay makes a router look too far away for a standby.
 	remoteConnectDelay = 20 * time.Millisecond
+	maxDialCount       = 64
 	herdPollInterval   = 100 * time.Millisecond
 )
 
@@ -75,12 +77,18 @@ type herdResult struct {
 type remoteNetwork struct {
 	*testbed.Namespace
 	remoteAddresses []string
+	// dials bounds the unfinished connections, each of which holds a thread and a file descriptor.
+	dials *semaphore.Weighted
 }
 
 func (n remoteNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if slices.Contains(n.remoteAddresses, address) {
-		_ = testbed.SleepFor(ctx, remoteConnectDelay) // Dial checks ctx.
+		_ = testbed.SleepFor(ctx, remoteConnectDelay) // Acquire checks ctx.
 	}
+	if err := n.dials.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer n.dials.Release(1)
 	return n.Namespace.Dial(ctx, address)
 }
 
@@ -119,7 +127,7 @@ func (o *overloadOptions) startHerd(ctx context.Context, bed *testbed.Testbed) (
 	if o.herd.hasSpare {
 		fallbacks = append(fallbacks, n.selectNode(roleIngress, 1+o.peerCount))
 	}
-	network := remoteNetwork{Namespace: n.namespace}
+	network := remoteNetwork{Namespace: n.namespace, dials: semaphore.NewWeighted(maxDialCount)}
 	for _, name := range fallbacks {
 		if !o.herd.hasStandby {
 			network.remoteAddresses = append(network.remoteAddresses, n.addresses[name])
