@@ -78,8 +78,13 @@ func NewServer(environment *machine.Environment, options Options) *Server {
 	return s
 }
 
-// Len returns the number of connections.
-func (s *Server) Len() int { return s.devices.Len() }
+// Len returns the number of connections, without those that only ask whether the router still drains.
+func (s *Server) Len() int {
+	if !s.pool.Config().GetDraining() {
+		return s.devices.Len()
+	}
+	return len(s.devices.Select(func(d *Device) bool { return d.host != nil || d.client.SessionExpiryMs() != 0 }))
+}
 
 // Add serves a connection whose other end has proved the key of identity.
 func (s *Server) Add(now clock.Instant, identity *wirev1.Device, sourceAddress string, conn protocol.Conn) (*Device, error) {

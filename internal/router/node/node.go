@@ -187,8 +187,13 @@ func (h handler) HandleRemoval(now clock.Instant) {
 }
 
 func (h handler) NewHeartbeat() *wirev1.Heartbeat {
+	circuitCount := h.Ingress.Stats().CircuitCount
+	// Accesses outlast their terminators, and then carry nothing.
+	if h.Egress.TerminatorCount() > 0 {
+		circuitCount += h.Egress.AccessCount()
+	}
 	return &wirev1.Heartbeat{
-		CircuitCount: uint32(h.Ingress.Stats().CircuitCount + h.Egress.AccessCount()), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Epoch()),
+		CircuitCount: uint32(circuitCount), DeviceCount: uint32(h.Devices.Len()), Epoch: uint64(h.Ingress.Epoch()),
 		CpuPercent: h.Usage.CPUPercent, QueueDelayMs: uint32(h.Usage.QueueDelay.Milliseconds()),
 	}
 }
