@@ -45,11 +45,11 @@ type association struct {
 	pathRequestCount int
 	pathBackoff      liveness.Backoff
 
-	// contactAt is when the ingress was last heard.
-	contactAt clock.Instant
 	// expiresAt is when the streams are reset, unless the ingress is heard before.
 	expiresAt clock.Instant
-	audit     auditState
+	// isLost says that a controller has reported the end of the ingress since it was last heard.
+	isLost bool
+	audit  auditState
 	// timer fires by expiresAt and by audit.dueAt.
 	timer clock.Timer
 }
@@ -79,7 +79,7 @@ func (l *Listener) findAssociation(now clock.Instant, header *protocol.Header) *
 
 // recordContact records that the ingress is alive, and reaches the listener.
 func (a *association) recordContact(now clock.Instant) {
-	a.contactAt = now
+	a.isLost = false
 	a.expiresAt = now.Add(protocol.AuditTimeout)
 	a.pathBackoff.Reset()
 }

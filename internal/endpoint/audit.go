@@ -136,18 +136,12 @@ func (a *association) repeatAudit(now clock.Instant) {
 	}
 }
 
-// hastenAudit makes the next audit due now, and not in the background class, unless one is in progress.
-func (a *association) hastenAudit(now clock.Instant) {
-	if a.audit.retryCount == 0 {
-		a.audit.retryCount = 1
-		a.audit.dueAt = now
-		a.scheduleTimer()
-	}
-}
-
 // handleAuditReply also accepts a late answer, since a circuit that the ingress has lost never returns.
 func (a *association) handleAuditReply(now clock.Instant, requestID uint64, reply *wirev1.AuditReply) {
-	a.recordContact(now)
+	// The next start of a lost ingress answers too, with no routes.
+	if !a.isLost || len(reply.Routes) > 0 {
+		a.recordContact(now)
+	}
 	for _, route := range reply.Routes[:min(len(reply.Routes), 2)] {
 		a.learnRoute(now, route)
 	}
@@ -161,6 +155,9 @@ func (a *association) handleAuditReply(now clock.Instant, requestID uint64, repl
 }
 
 func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause error, resumeWithin time.Duration) {
+	if a.isLost {
+		resumeWithin = a.expiresAt.Sub(now)
+	}
 	for _, sequence := range sequences {
 		if host := a.findStream(sequence); host != nil {
 			host.closeCircuit(now, cause, resumeWithin)
@@ -208,14 +205,15 @@ func (a *association) handleDenied(now clock.Instant, denied *wirev1.Denied) {
 	})
 }
 
-// HandleLostRouters gives the streams through ingresses that have failed protocol.ResumeTimeout to resume.
+// HandleLostRouters gives the streams through ingresses that have failed protocol.AuditTimeout to resume.
 func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters) {
 	for _, listener := range slices.SortedFunc(maps.Values(e.listeners), func(a, b *Listener) int { return cmp.Compare(a.serial, b.serial) }) {
 		for _, router := range lost.GetRouters() {
 			key := associationKey{ids.Router(router.RouterId), ids.Incarnation(router.Incarnation)}
-			if found := listener.associations.Get(key); found != nil {
+			if found := listener.associations.Get(key); found != nil && !found.isLost {
 				// Audits go on, so that an ingress that is alive after all keeps its streams.
-				found.expiresAt = min(found.expiresAt, now.Add(protocol.ResumeTimeout))
+				found.isLost = true
+				found.expiresAt = now.Add(protocol.AuditTimeout)
 				found.scheduleTimer()
 			}
 		}

@@ -30,6 +30,8 @@ type Owner interface {
 	SendSegment(route protocol.Route, isOpen bool, flags protocol.Flags, segment []byte)
 	// HandleAccept reports that the dial has succeeded.
 	HandleAccept(now clock.Instant)
+	// HandleWrite reports that the application has something to send. It must not call the Stream.
+	HandleWrite(now clock.Instant)
 	// HandleOverdue reports that an answer is overdue, so the ingress may have failed.
 	HandleOverdue(now clock.Instant)
 	// HandleEnd is called once. err is nil if the stream completed. Before
@@ -334,13 +336,15 @@ func (c *clientEnd) getNames() (local, remote string) {
 	return c.target.endpoint.config.Credentials().Name, c.target.service
 }
 
-func (c *clientEnd) selectSilenceLimit() time.Duration { return clientSilenceLimit }
+func (c *clientEnd) getSilenceLimit() time.Duration { return clientSilenceLimit }
 
 func (c *clientEnd) getEndpoint() *Endpoint { return c.target.endpoint }
 
 func (c *clientEnd) getAccount() *stream.Account { return &c.target.account }
 
 func (c *clientEnd) getRoutes() *stream.Routes { return &c.target.routes }
+
+func (c *clientEnd) handleWrite(now clock.Instant) { c.owner.HandleWrite(now) }
 
 func (c *clientEnd) handleClose() {}
 

@@ -272,14 +272,18 @@ func TestVanishedClientIsReset(t *testing.T) {
 		report func(n *network, sequence uint64)
 		limit  time.Duration
 	}{
-		"both directions full": {true, func(*network, uint64) {}, 30 * time.Second},
+		"both directions full, closed by its ingress": {true, func(n *network, sequence uint64) {
+			n.intercept = nil
+			n.sendClosed(protocol.RouteFirst, sequence, apierror.New(apierror.CircuitLost, "gone"))
+		}, 30 * time.Second},
+		"both directions full, silent ingress": {true, func(*network, uint64) {}, 50 * time.Second},
 		"closed by its ingress": {false, func(n *network, sequence uint64) {
 			n.sendClosed(protocol.RouteFirst, sequence, apierror.New(apierror.CircuitLost, "gone"))
 		}, 30 * time.Second},
 		"lost ingress": {false, func(n *network, _ uint64) {
 			n.intercept = func(*testFrame) bool { return false }
 			n.host.HandleLostRouters(n.now, &wirev1.LostRouters{Routers: []*wirev1.RouterIncarnation{{RouterId: testIngress}}})
-		}, 30 * time.Second},
+		}, 50 * time.Second},
 		"close sent on a dead route": {false, func(*network, uint64) {}, 50 * time.Second},
 		"no answer to audits":        {false, func(n *network, _ uint64) { n.intercept = func(*testFrame) bool { return false } }, 50 * time.Second},
 	} {

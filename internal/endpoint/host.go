@@ -13,6 +13,7 @@ import (
 )
 
 // slowClientLimit is how long a client whose circuit still exists may leave probes unanswered.
+// It is only short of CPU: an ingress closes the circuits of a client that is gone, and audits find an ingress that is.
 const slowClientLimit = 5 * time.Minute
 
 // hostEnd is a Stream at its listener. A host may hold millions, so its size is tested.
@@ -152,14 +153,7 @@ func (h *hostEnd) getNames() (local, remote string) {
 	return h.listener.config.Service, h.caller.Name()
 }
 
-// selectSilenceLimit waits longer if the ingress was heard during the silence. That would close the
-// circuit of a client that is gone, so the client or a router on the way is only short of CPU.
-func (h *hostEnd) selectSilenceLimit() time.Duration {
-	if h.association != nil && h.association.contactAt > h.activate().SilentSince().Add(auditRetryInterval) {
-		return slowClientLimit
-	}
-	return protocol.ResumeTimeout
-}
+func (h *hostEnd) getSilenceLimit() time.Duration { return slowClientLimit }
 
 func (h *hostEnd) getEndpoint() *Endpoint { return h.listener.endpoint }
 
@@ -167,15 +161,14 @@ func (h *hostEnd) getAccount() *stream.Account { return &h.account.Account }
 
 func (h *hostEnd) getRoutes() *stream.Routes { return &h.association.routes }
 
+func (h *hostEnd) handleWrite(clock.Instant) {}
+
 func (h *hostEnd) handleClose() { h.listener.lingeringCount++ }
 
-// handleOverdue asks for a new path once a probe on each known one has failed, and later whether the ingress is alive.
+// handleOverdue asks for a new path once a probe on each known one has failed.
 func (h *hostEnd) handleOverdue(now clock.Instant) {
 	if h.association != nil && h.active != nil && h.activate().PingCount() > 1 && !h.association.routes.IsProvenSince(h.activate().SilentSince()) {
 		h.association.requestPath(now)
-	}
-	if h.association != nil && h.activate().MeasureSilence(now) > auditRetryInterval && h.selectSilenceLimit() != slowClientLimit {
-		h.association.hastenAudit(now)
 	}
 }
 

@@ -323,6 +323,8 @@ func (d *dial) SendSegment(route protocol.Route, isOpen bool, flags protocol.Fla
 
 func (d *dial) HandleAccept(clock.Instant) {}
 
+func (d *dial) HandleWrite(clock.Instant) {}
+
 func (d *dial) HandleOverdue(clock.Instant) {}
 
 func (d *dial) HandleEnd(_ clock.Instant, err error) {

@@ -68,9 +68,11 @@ type side interface {
 	getRoutes() *stream.Routes
 	// getNames returns the names of this end and of the other. It needs no lock.
 	getNames() (local, remote string)
-	// selectSilenceLimit returns for how long the peer may leave probes unanswered.
-	selectSilenceLimit() time.Duration
+	// getSilenceLimit returns for how long the peer may leave probes unanswered.
+	getSilenceLimit() time.Duration
 	handleOverdue(now clock.Instant)
+	// handleWrite precedes the output of data or of its end.
+	handleWrite(now clock.Instant)
 	// handleClose is called once, when Close leaves a stream lingering.
 	handleClose()
 	// abort stops the machine and tells the peer.
@@ -191,7 +193,7 @@ func (s *Stream) handleTimer(now clock.Instant) {
 		return
 	}
 	silence := s.activate().MeasureSilence(now)
-	if !s.HasEnded() && silence >= s.side.selectSilenceLimit() {
+	if !s.HasEnded() && silence >= s.side.getSilenceLimit() {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}
@@ -273,6 +275,7 @@ func (s *Stream) Write(now clock.Instant, data []byte) (int, error) {
 		return 0, apierror.New(apierror.InvalidArgument, "datagram is too large: size=%d limit=%d", len(data), stream.MaxDatagramSize)
 	}
 	s.confirm(now)
+	s.side.handleWrite(now)
 	defer s.update(now)
 	if !s.isPacketFlow() {
 		return s.activate().Write(data), nil
@@ -285,6 +288,7 @@ func (s *Stream) Write(now clock.Instant, data []byte) (int, error) {
 func (s *Stream) CloseWrite(now clock.Instant) {
 	s.confirm(now)
 	if !s.HasEnded() {
+		s.side.handleWrite(now)
 		s.activate().CloseWrite()
 	}
 	s.update(now)
@@ -299,6 +303,7 @@ func (s *Stream) Close(now clock.Instant) {
 	case !s.IsAccepted():
 		s.fail(now, net.ErrClosed)
 	case !s.getStatus().IsClosed():
+		s.side.handleWrite(now)
 		s.activate().Close(now)
 		s.side.handleClose()
 	}

@@ -95,6 +95,8 @@ type Attachment struct {
 	// load is the router's level, and listenerLoads holds those of the listeners behind it.
 	load          overload.Limit
 	listenerLoads map[ids.Binding]*overload.Limit
+	// saturatedAt is when load first deferred a dial, or 0 if one has since met no level. A deferral from spillAt on makes the device leave.
+	saturatedAt, spillAt clock.Instant
 
 	lastRequestID, lastChannel uint64
 	requests                   ordered.Map[uint64, *request]

@@ -24,6 +24,8 @@ type Channel struct {
 	attachment *Attachment
 	number     uint64
 	attachedAt clock.Instant
+	// writtenAt is when the application last sent something.
+	writtenAt clock.Instant
 	// lostAt is when the stream lost a circuit on which it was answered, or 0.
 	lostAt clock.Instant
 
@@ -161,8 +163,28 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 	d.channel = nil
 	d.target.retry.reset()
 	d.target.deferred.acceptedAt = now
+	if !c.attachment.load.IsActive(now) {
+		c.attachment.saturatedAt = 0
+	}
 	d.target.machine.selection.trialService = d.Service
 	d.finish(c, nil)
+}
+
+// HandleWrite implements endpoint.Owner.
+func (c *Channel) HandleWrite(now clock.Instant) {
+	c.writtenAt = now
+	if m := c.machine(); c.attachment != m.selection.ingress {
+		m.wakeBy(now)
+	}
+}
+
+// computeMoveTime returns when the stream should move to the ingress: at once, unless it had been idle for protocol.DeviceKeepalive.
+func (c *Channel) computeMoveTime() clock.Instant {
+	m := c.machine()
+	if c.dial != nil || m.config.IngressCheckInterval > 0 || m.selection.leftAt.Sub(max(c.writtenAt, c.receivedAt)) < protocol.DeviceKeepalive {
+		return 0
+	}
+	return m.selection.idleMoveAt
 }
 
 // HandleOverdue implements endpoint.Owner.

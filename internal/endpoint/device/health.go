@@ -7,9 +7,13 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// stallTimeout is how long an ingress may pass on nothing while an answer is overdue. It is long,
-// because a host that is only slow looks the same, and the streams that move add to its load.
-const stallTimeout = 2 * time.Second
+const (
+	// stallTimeout is how long an ingress may pass on nothing while an answer is overdue. It is long,
+	// because a host that is only slow looks the same, and the streams that move add to its load.
+	stallTimeout = 2 * time.Second
+	// The clients that a saturated router holds back leave it at uniform times up to maxSpillDelay, so that no more go than must.
+	maxSpillDelay = 12 * time.Second
+)
 
 // isHealthy reports whether a counts toward the routers that the device needs.
 // A router that is in use may lose its controllers, because its cache still serves.
@@ -54,11 +58,33 @@ func (a *Attachment) isInUse() bool {
 	return a == s.ingress || a == s.standby || a.channels.Len() > 0 || a.bindingCount > 0
 }
 
-// avoid makes the device look for another router for lingerTime, unless it has recently left one in this way.
-func (a *Attachment) avoid(now clock.Instant) {
-	if m := a.machine; now >= m.selection.returnAt {
-		a.avoidedUntil = now.Add(lingerTime)
-		m.invalidate(now)
+// avoid makes the device prefer any other router for duration.
+func (a *Attachment) avoid(now clock.Instant, duration time.Duration) {
+	a.avoidedUntil = now.Add(duration)
+	a.machine.invalidate(now)
+}
+
+// applyLoad spreads the moves of idle streams to a saturated ingress, and keeps the device from leaving a working ingress for a saturated router.
+func (a *Attachment) applyLoad(now clock.Instant) {
+	m := a.machine
+	switch s := &m.selection; {
+	case !a.load.IsActive(now) || s.ingress == nil:
+	case a == s.ingress:
+		s.postponeIdleMoves(now)
+	case m.listeners.Len() == 0 && s.hasWorkingIngress(now):
+		a.avoid(now, m.drawDuration(maxRetryDelay, 0.5, 1))
+		a.healthyAt, a.hasOffered = a.avoidedUntil, false
+	}
+}
+
+// recordDeferral runs when the router's level holds back a dial. If every router is saturated, the device looks ever more rarely.
+func (a *Attachment) recordDeferral(now clock.Instant) {
+	delay := a.machine.drawDuration(maxSpillDelay, 1.0/6, 1)
+	if a.saturatedAt == 0 {
+		a.saturatedAt, a.spillAt = now, now.Add(delay)
+	} else if now >= a.spillAt {
+		a.spillAt = now.Add(delay + min(2*now.Sub(a.saturatedAt), forbiddenTime))
+		a.avoid(now, lingerTime)
 	}
 }
 
@@ -83,8 +109,8 @@ func (c *Channel) checkForwarding(now clock.Instant) {
 	c.overdueAt = cmp.Or(c.overdueAt, now)
 	// Silence is left to the detector.
 	hasTimedOut := !a.isSuspect && now.Sub(max(c.overdueAt, a.healthyAt)) >= stallTimeout
-	if hasTimedOut && a.forwardedAt < c.overdueAt && c.remote.isOnline() {
-		a.avoid(now)
+	if hasTimedOut && a.forwardedAt < c.overdueAt && now >= m.selection.nextStallAt && c.remote.isOnline() {
+		a.avoid(now, lingerTime)
 	}
 }
 

@@ -40,6 +40,7 @@ func (a *Attachment) handleLoad(now clock.Instant, load *wirev1.Load) {
 		}
 	}
 	limit.Update(now, load, a.machine.config.Random)
+	a.applyLoad(now)
 }
 
 // findListenerLoad returns a Limit that admits all for a listener that has none.
@@ -75,6 +76,8 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 			}
 			excluded = append(excluded, listener.binding)
 		}
+	} else {
+		ingress.recordDeferral(now)
 	}
 	d.err = blocker.NewRefusal()
 	d.postpone(now, blocker.NextAllowedAt(now))

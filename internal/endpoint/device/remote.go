@@ -97,8 +97,9 @@ func (r *remote) failDetached(now clock.Instant, cause error) {
 
 func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	ingress := m.selection.ingress
-	isForeground := false
+	isForeground, moveAt := false, clock.Never
 	for _, channel := range r.moving.CloneValues() {
+		moveAt = min(moveAt, channel.computeMoveTime())
 		isWaiting := channel.isDetached() || channel.isSilent()
 		switch {
 		case !isWaiting && channel.attachment == ingress:
@@ -116,7 +117,7 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 		}
 	}
 	canResolve := ingress != nil && ingress.requests.Len() < maxRequestCount && m.hasToken()
-	if r.moving.Len() == 0 || !canResolve || !r.retry.isDue(m, now, isForeground) {
+	if r.moving.Len() == 0 || !canResolve || !m.hasReached(now, moveAt) || !r.retry.isDue(m, now, isForeground) {
 		return
 	}
 	serial := m.session.serial
@@ -147,6 +148,9 @@ func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
 	r.absentAt = 0
 	r.hasRefusedToken = false
 	for _, channel := range r.moving.CloneValues() {
+		if now < channel.computeMoveTime() {
+			continue
+		}
 		r.removeMoving(channel)
 		if listener.isRetained && channel.dial != nil && !channel.isAnswered && r.hasAlternative(now) {
 			channel.stream.Fail(now, apierror.New(apierror.NoPath, "every router of host_id=%d of service %q is offline", r.hostID, r.target.name))

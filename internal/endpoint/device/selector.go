@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -34,6 +35,8 @@ type routerSelector struct {
 	ingress, standby *Attachment
 	// leftAt is when the previous ingress was last heard, or 0 before there was one.
 	leftAt clock.Instant
+	// idleMoveAt is when the idle streams follow to an ingress that has no spare capacity, or 0.
+	idleMoveAt clock.Instant
 	// expectedCount counts the attempts that are likely to succeed soon.
 	expectedCount int
 	// err is the last failure of any router.
@@ -42,9 +45,10 @@ type routerSelector struct {
 	attemptAt clock.Instant
 	// forbiddenAt is when policy last refused a router, or 0.
 	forbiddenAt clock.Instant
-	// returnAt follows a move from an avoided ingress, by returnBackoff. Until then the device makes no other such move, and does not return.
-	returnAt      clock.Instant
-	returnBackoff liveness.Backoff
+	// returnAt follows a move from an avoided ingress, and is the earliest return to a better router.
+	// nextStallAt follows a move from a stalled one, by stallBackoff, and is the earliest further such move.
+	returnAt, nextStallAt clock.Instant
+	stallBackoff          liveness.Backoff
 	// trialService is the service of the last accepted dial.
 	trialService string
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
@@ -96,10 +100,18 @@ func (s *routerSelector) findHealthy(now clock.Instant) *Attachment {
 	return s.findAttachment(func(a *Attachment) bool { return a.isHealthy(now) })
 }
 
+// hasWorkingIngress reports whether the device can afford to pass over a saturated router.
+func (s *routerSelector) hasWorkingIngress(now clock.Instant) bool {
+	return s.ingress != nil && (s.ingress.isHealthy(now) || (now < s.ingress.avoidedUntil && !s.ingress.isSuspect))
+}
+
 func (s *routerSelector) reconcile(now clock.Instant) {
 	for _, a := range s.attachments {
 		if a.state == stateReady {
 			a.reconcile(now)
+		}
+		if a != s.ingress && !s.hasWorkingIngress(now) {
+			a.avoidedUntil, a.healthyAt = 0, min(a.healthyAt, now)
 		}
 	}
 	s.retryForbiddenRouters(now)
@@ -207,13 +219,19 @@ func (s *routerSelector) leaveIngress(now clock.Instant) {
 	previous := s.ingress
 	s.ingress = nil
 	previous.router.fallbackOrder = s.machine.config.Random.Int()
-	s.leftAt = previous.detector.ReceivedAt()
+	s.leftAt, s.idleMoveAt = previous.detector.ReceivedAt(), 0
 	s.postponeAttempts(now)
-	if now < previous.avoidedUntil {
-		if now.Sub(s.returnAt) >= s.returnBackoff.Max {
-			s.returnBackoff = liveness.Backoff{Min: maxRetryDelay, Max: forbiddenTime}
+	switch {
+	case now >= previous.avoidedUntil:
+	case previous.saturatedAt != 0:
+		previous.saturatedAt = 0
+		s.returnAt = now.Add(s.machine.drawDuration(forbiddenTime, 0.5, 1))
+	default:
+		if now.Sub(s.nextStallAt) >= s.stallBackoff.Max {
+			s.stallBackoff = liveness.Backoff{Min: maxRetryDelay, Max: forbiddenTime}
 		}
-		s.returnAt = now.Add(s.returnBackoff.Next(s.machine.config.Random))
+		s.nextStallAt = now.Add(s.stallBackoff.Next(s.machine.config.Random))
+		s.returnAt = s.nextStallAt
 	}
 }
 
@@ -226,6 +244,9 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 	s.ingress = next
 	s.postponeAttempts(now)
 	next.hasOffered = false
+	if isHandshakeLate := next.healthyAt == now && now > next.expectedBy; isHandshakeLate || next.load.IsActive(now) {
+		s.postponeIdleMoves(now)
+	}
 	next.router.fallbackOrder = -1
 	s.sortRouters()
 	if s.leftAt != 0 {
@@ -248,6 +269,13 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 		// Each ingress ranks the listeners by its own distance.
 		each.offered = nil
 		each.retry.foregroundAt = now
+	}
+}
+
+// postponeIdleMoves runs when the ingress has no spare capacity.
+func (s *routerSelector) postponeIdleMoves(now clock.Instant) {
+	if s.idleMoveAt == 0 {
+		s.idleMoveAt = now.Add(s.machine.drawDuration(s.leftAt.Add(protocol.IdleMoveTimeout).Sub(now), 0, 1))
 	}
 }
 

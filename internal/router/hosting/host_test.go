@@ -141,6 +141,7 @@ func (c circuit) SendSegment(_ protocol.Route, isOpen bool, flags protocol.Flags
 }
 
 func (circuit) HandleAccept(clock.Instant)     {}
+func (circuit) HandleWrite(clock.Instant)      {}
 func (circuit) HandleOverdue(clock.Instant)    {}
 func (circuit) HandleEnd(clock.Instant, error) {}
 

@@ -1,6 +1,7 @@
 package dataplane
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,5 +42,174 @@ func TestNewConnectionIsConfirmedOnce(t *testing.T) {
 	}
 	if s.runFor(time.Second); *checkCount != 1 {
 		t.Errorf("check_count=%d for a connection with streams to 2 services, expected 1", *checkCount)
+	}
+}
+
+// announceLevel makes r precede each answer to a device with a level of interval, for as long as isSaturated.
+func announceLevel(r *router, interval time.Duration, isSaturated func() bool) {
+	load := &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: &wirev1.Load{IntervalUs: uint32(interval.Microseconds()), Node: r.name}}}
+	r.filter = func(conn *connection, sent frame) {
+		if peer := conn.peer.owner.device; peer != nil && peer.service == "" && isSaturated() {
+			conn.queue(frame{kind: protocol.FrameMessage, flags: protocol.FlagUrgent, payload: encode(load)})
+		}
+		conn.queue(sent)
+	}
+}
+
+func countStreamsAt(ingress *router, streams []*transfer) (count int) {
+	for _, each := range streams {
+		if each.client.err == nil && each.channel.Route().Ingress == ingress.name {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *script) countIngressChanges() (count int) {
+	for _, client := range s.clients {
+		count += int(client.machine.Stats().IngressChanges)
+	}
+	return count
+}
+
+// newIdleScript has 20 clients at router 1, with 3 idle streams each.
+func newIdleScript(t *testing.T) (s *script, streams []*transfer) {
+	s = newScript(t, addClients(19))
+	streams = s.openIdleStreams(3)
+	s.runFor(3 * protocol.DeviceKeepalive)
+	return s, streams
+}
+
+func TestIdleStreamsMoveAtOnceToRouterWithSpareCapacity(t *testing.T) {
+	s, streams := newIdleScript(t)
+	before, checkCount := s.countWork(), countDeviceChecks(s.findRouter(2))
+	s.findRouter(1).crash(stateExited)
+	s.waitUntil("every stream has moved", 100*time.Millisecond, func() bool { return countStreamsAt(s.findRouter(2), streams) == len(streams) })
+	if work := s.countWork(); *checkCount != 0 || work.circuits-before.circuits != len(streams) || work.deviceRequests-before.deviceRequests != len(s.clients) {
+		t.Errorf("check_count=%d, and the work went from %+v to %+v, expected no check, one circuit for each stream and one request for each client", *checkCount, before, work)
+	}
+}
+
+func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
+	s, streams := newIdleScript(t)
+	fallback := s.findRouter(2)
+	announceLevel(fallback, time.Second, func() bool { return true })
+	before := s.countWork()
+	s.findRouter(1).crash(stateExited)
+	s.runFor(100 * time.Millisecond)
+	if count := countStreamsAt(fallback, streams); count > len(streams)/10 {
+		t.Errorf("%d of %d idle streams moved at once, expected at most a tenth", count, len(streams))
+	}
+	waiting := slices.DeleteFunc(slices.Clone(streams), func(each *transfer) bool { return each.channel.Route().Ingress == fallback.name })
+	s.expectDelivery(waiting[0].client, 50*time.Millisecond)
+	// The hosts speak first on streams that have not moved.
+	for _, each := range waiting[1:] {
+		each.hosts[0].write(100)
+	}
+	for second := range 20 {
+		previousCount := countStreamsAt(fallback, streams)
+		s.runFor(time.Second)
+		if count := countStreamsAt(fallback, streams) - previousCount; count > len(streams)/4 {
+			t.Errorf("%d of %d idle streams moved in second=%d, expected at most a quarter", count, len(streams), second)
+		}
+	}
+	for _, each := range streams {
+		if each.channel.Route().Ingress != fallback.name || len(each.hosts[0].unread) > 0 {
+			t.Fatalf("%v has route=%+v and unread_count=%d after 20s, expected a move and the host's data", each.client, each.channel.Route(), len(each.hosts[0].unread))
+		}
+	}
+	if work := s.countWork(); work.circuits-before.circuits != len(streams) || work.deviceRequests-before.deviceRequests > 3*len(s.clients) {
+		t.Errorf("the work went from %+v to %+v, expected one circuit for each stream and, for each client, two resolves and a lookup of the directory", before, work)
+	}
+}
+
+func TestHostKeepsStreamsOfDeadIngress(t *testing.T) {
+	for name, restartDelay := range map[string]time.Duration{"stays dead": time.Hour, "restarts": 4 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			idle, written := s.openStream(idlePattern), s.openStream(idlePattern)
+			s.runFor(17 * time.Second)
+			heal := s.cut([]*process{s.client.process}, s.listRouters(1, 2), false)
+			s.findRouter(1).crash(stateSilent)
+			s.schedule(restartDelay, s.findRouter(1).restart)
+			written.hosts[0].write(100)
+			s.runFor(44 * time.Second)
+			heal()
+			s.expectDelivery(written.hosts[0], 6*time.Second)
+			s.expectDelivery(idle.client, time.Second)
+		})
+	}
+}
+
+// The clients' router returns while their idle streams wait to move, and every client then dials at once.
+func TestRouterReturnsDuringMove(t *testing.T) {
+	s, streams := newIdleScript(t)
+	announceLevel(s.findRouter(2), time.Millisecond, func() bool { return true })
+	before := s.countWork()
+	s.findRouter(1).crash(stateExited)
+	s.runFor(5 * time.Second)
+	s.findRouter(1).restart()
+	var requests []*transfer
+	for _, client := range s.clients {
+		requests = append(requests, client.dial("alpha", requestPattern))
+	}
+	s.waitUntil("every request is answered", 200*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(requests, func(each *transfer) bool { return !each.client.hasReadEOF })
+	})
+	s.runFor(2 * time.Minute)
+	if count, changeCount := countStreamsAt(s.findRouter(1), streams), s.countIngressChanges(); count != len(streams) || changeCount != 2*len(s.clients) {
+		t.Errorf("%d of %d streams are back after change_count=%d, expected all after one move and one return of each client", count, len(streams), changeCount)
+	}
+	if count := s.countWork().circuits - before.circuits - len(requests); count > 2*len(streams) {
+		t.Errorf("circuit_count=%d for %d streams, expected at most two for each", count, len(streams))
+	}
+}
+
+// A router is saturated while it has more clients than its capacity.
+func TestClientsSpillFromSaturatedRouter(t *testing.T) {
+	const clientCount = 20
+	for name, testCase := range map[string]struct {
+		capacities             [2]int
+		minSpilled, maxSpilled int
+		maxLaterChangeCount    int
+	}{
+		"the next router has room": {[2]int{12, clientCount}, 7, 12, clientCount},
+		"both are saturated":       {[2]int{-1, -1}, 0, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, addClients(clientCount-1))
+			countClients := func(r *router) int {
+				return len(slices.DeleteFunc(slices.Clone(s.clients), func(client *device) bool { return client.machine.Router() != r.name }))
+			}
+			isLoaded := true
+			for index, capacity := range testCase.capacities {
+				announceLevel(s.routers[index], 1200*time.Millisecond, func() bool { return isLoaded && countClients(s.routers[index]) > capacity })
+			}
+			runLoad := func(duration time.Duration) (changeCount int) {
+				changeCount = s.countIngressChanges()
+				for range duration / time.Second {
+					for _, client := range s.clients {
+						client.dial("alpha", pattern{earlySize: 1, replySize: 1})
+						s.runFor(time.Second / clientCount)
+					}
+				}
+				return s.countIngressChanges() - changeCount
+			}
+			runLoad(15 * time.Second)
+			if count := countClients(s.findRouter(2)); count < testCase.minSpilled || count > testCase.maxSpilled {
+				t.Errorf("spilled_count=%d, expected %d to %d", count, testCase.minSpilled, testCase.maxSpilled)
+			}
+			if count := runLoad(2 * time.Minute); count > 2 {
+				t.Errorf("change_count=%d in the next 2 minutes, expected at most 2", count)
+			}
+			// Each spilled client tries to return once in about 4 minutes, and may displace another.
+			if count := runLoad(3 * time.Minute); count > testCase.maxLaterChangeCount {
+				t.Errorf("change_count=%d in 3 more minutes, expected at most %d", count, testCase.maxLaterChangeCount)
+			}
+			isLoaded = false
+			if s.runFor(6 * time.Minute); countClients(s.findRouter(1)) != clientCount {
+				t.Errorf("%d of %d clients are back after the load", countClients(s.findRouter(1)), clientCount)
+			}
+		})
 	}
 }

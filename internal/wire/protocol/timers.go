@@ -31,10 +31,13 @@ const (
 	// ExitedResumeTimeout replaces ResumeTimeout when the client's end closed or reset its connection.
 	ExitedResumeTimeout = 10 * time.Second
 
+	// IdleMoveTimeout is how long after the last sign of its former ingress a client may leave an idle stream there.
+	IdleMoveTimeout = 15 * time.Second
+
 	// AuditInterval is the longest time between two audits of one ingress by one listener.
 	AuditInterval = 20 * time.Second
 	// AuditTimeout is how long an ingress or a listener keeps a circuit that
-	// neither an audit nor a frame has confirmed.
+	// neither an audit nor a frame has confirmed, and a listener the streams of an ingress that has failed.
 	AuditTimeout = 50 * time.Second
 	// EgressRetention is how long a ticket goes on listing an egress that is offline.
 	EgressRetention = 5 * time.Second
