@@ -15,7 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// maxDelayedSize bounds the background frames that wait to share a write.
+// maxDelayedSize bounds the frames that wait to share a write.
 const maxDelayedSize = 8 << 10
 
 var (
@@ -73,10 +73,11 @@ type Conn struct {
 	// batch is the last Batch that got this connection and has not been flushed.
 	batch *Batch
 	// owed is what the next write must acknowledge.
-	owed owedAcknowledgment
-	// delayTimer writes background or paced frames. It is nil until the first, and runs if isDelaying.
-	delayTimer *time.Timer
-	isDelaying bool
+	owed     owedAcknowledgment
+	activity activityMeter
+	// delayTimer writes background, coalesced or paced frames. It is nil until the first, and runs unless delayedUntil is 0.
+	delayTimer   *time.Timer
+	delayedUntil clock.Instant
 }
 
 // NewConn takes ownership of conn, whose handshake is complete. A connection
@@ -150,6 +151,7 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 		return net.ErrClosed
 	}
 	c.window.limit.sharing.RecordUse(now, flow.Identity)
+	c.activity.recordFrame(now, flow)
 	var err error
 	canDelay := false
 	isBulk := circuit.class == classData && size > maxSparseSize
@@ -157,7 +159,7 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	if c.queue == nil && c.output.size()+size <= maxWriteSize && c.window.hasRoom(size, isBulk, now) {
 		err = fill(appendChunk(&c.output, chunkHeader{frameType: frame.frameType, flags: frame.flags, size: size}))
 		hasProbe := c.recordChunk(headerSize+size, now)
-		canDelay = circuit.class == classBackground && !hasProbe && c.output.size() < maxDelayedSize
+		canDelay = !hasProbe && c.output.size() < maxDelayedSize
 	} else {
 		if c.queue == nil {
 			c.queue = schedulers.Get().(*scheduler)
@@ -170,8 +172,10 @@ func (c *Conn) send(batch *Batch, flow protocol.Flow, frame queuedFrame, size in
 	switch {
 	case err != nil:
 		c.discardFrames()
-	case canDelay:
-		c.delayWrite(protocol.MaxBackgroundDelay)
+	case canDelay && circuit.class == classBackground:
+		c.delayWrite(now, protocol.MaxBackgroundDelay)
+	case canDelay && c.activity.isBusy:
+		c.delayWrite(now, coalescingDelay)
 	default:
 		c.requestWrite(batch)
 	}

@@ -70,11 +70,11 @@ func (c *Conn) requestWrite(batch *Batch) {
 }
 
 // delayWrite causes a write after delay, unless one happens or is due before then.
-func (c *Conn) delayWrite(delay time.Duration) {
-	if c.isDelaying {
+func (c *Conn) delayWrite(now clock.Instant, delay time.Duration) {
+	if c.delayedUntil != 0 && c.delayedUntil <= now.Add(delay) {
 		return
 	}
-	c.isDelaying = true
+	c.delayedUntil = now.Add(delay)
 	if c.delayTimer != nil {
 		c.delayTimer.Reset(delay)
 		return
@@ -92,8 +92,8 @@ func (c *Conn) delayWrite(delay time.Duration) {
 }
 
 func (c *Conn) cancelDelay() {
-	if c.isDelaying {
-		c.isDelaying = false
+	if c.delayedUntil != 0 {
+		c.delayedUntil = 0
 		c.delayTimer.Stop()
 	}
 }
@@ -191,7 +191,7 @@ func (c *Conn) dequeueChunks(now clock.Instant) {
 		} else if c.queue != nil {
 			c.window.limit.recordBlocked()
 			if c.window.isPaced(now) {
-				c.delayWrite(c.window.pacedUntil.Sub(now))
+				c.delayWrite(now, c.window.pacedUntil.Sub(now))
 			} else if len(c.window.probes) == 0 {
 				c.appendProbe(now)
 			}
