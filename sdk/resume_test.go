@@ -25,7 +25,7 @@ func hasRaceDetector() bool {
 }
 
 // TestStreamsSurviveFaults injects one fault while data flows in both directions
-// of one stream and another stream is idle. Its cases share one event loop, except under the race detector:
+// of one stream and another stream is idle. Its cases run in parallel, except under the race detector:
 // there, simultaneous bulk transfers spend most of their time in page faults of the detector's memory.
 func TestStreamsSurviveFaults(t *testing.T) {
 	for name, inject := range map[string]func(*cluster, *sdk.Client, *sdk.Conn){

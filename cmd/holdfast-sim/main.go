@@ -5,9 +5,11 @@ package main
 import (
 	"os"
 
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/sim/command"
 )
 
 func main() {
+	resources.Reserve()
 	os.Exit(command.Execute(os.Args[1:], os.Stdout, os.Stderr))
 }

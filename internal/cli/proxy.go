@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/processors"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
@@ -48,7 +47,6 @@ func (a *application) newProxyCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("service", "socks5")
 	command.MarkFlagsMutuallyExclusive("service", "socks5")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
-		go processors.FollowLoad(ctx)
 		resources.Reserve()
 		return serveProxy(ctx, overlay, entries, a.newQueuedLogger())
 	})

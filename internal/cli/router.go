@@ -11,7 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/config/nodeconfig"
-	"github.com/wirrin-logistics/holdfast/internal/processors"
+	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/router"
 	"github.com/wirrin-logistics/holdfast/internal/router/metrics"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -45,6 +45,7 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 	}
 	a.setDefaultLogLevel(config.Level())
 	registry := new(metrics.Registry)
+	resources.Reserve()
 	running, err := router.Start(router.Options{
 		Credentials: credentials, CredentialsFile: config.CredentialsFile, DataDirectory: config.DataDirectory,
 		ListenAddress: config.ListenAddress, AdvertiseAddress: config.AdvertiseAddress,
@@ -54,7 +55,6 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 		return err
 	}
 	defer running.Close()
-	go processors.FollowLoad(ctx)
 	if config.MetricsAddress == "" {
 		<-ctx.Done()
 		return nil

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
@@ -24,9 +24,8 @@ type Driver struct {
 	waiterCount atomic.Int32
 	now         clock.Instant
 	timers      clock.Queue
-	// timer fires at wakeAt, which is at or before the deadline of timers, or resumeAt.
-	timer  *eventloop.Task
-	wakeAt clock.Instant
+	// alarm is due by the deadline of timers, or at resumeAt.
+	alarm *overload.Alarm
 	// resumeAt is the end of the pause that follows a full maxTimerHold.
 	resumeAt clock.Instant
 	// batch holds the frames of the lock's holder, or is nil. Unlock flushes it if isBatchPooled.
@@ -41,8 +40,8 @@ type Driver struct {
 
 // NewDriver returns an unlocked Driver.
 func NewDriver() *Driver {
-	d := &Driver{wakeAt: clock.Never}
-	d.timer = eventloop.NewTask(eventloop.Normal, d.fireTimers)
+	d := new(Driver)
+	d.alarm = overload.NewAlarm(d.fireTimers)
 	return d
 }
 
@@ -63,9 +62,8 @@ func (d *Driver) LockWithBatch(batch *transport.Batch) {
 
 // Unlock sets the timer, releases the lock, and then writes the frames that were sent under it.
 func (d *Driver) Unlock() {
-	if deadline := max(d.timers.Deadline(), d.resumeAt); deadline < d.wakeAt && !d.isClosed {
-		d.wakeAt = deadline
-		d.timer.ScheduleBy(deadline)
+	if !d.isClosed {
+		d.alarm.SetBy(d.now, max(d.timers.Deadline(), d.resumeAt))
 	}
 	if d.recordHold != nil {
 		d.recordHold(clock.ReadProcessClock().Sub(d.now))
@@ -82,7 +80,7 @@ func (d *Driver) Unlock() {
 func (d *Driver) fireTimers() {
 	d.Lock()
 	defer d.Unlock()
-	d.wakeAt = clock.Never
+	d.alarm.Clear()
 	for !d.isClosed && d.timers.Deadline() <= d.now {
 		d.timers.FireNext(d.now)
 		if now := clock.ReadProcessClock(); now.Sub(d.now) >= maxTimerHold {
@@ -115,5 +113,5 @@ func (d *Driver) Close() {
 	d.Lock()
 	defer d.Unlock()
 	d.isClosed = true
-	d.timer.Cancel()
+	d.alarm.Clear()
 }

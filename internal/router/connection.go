@@ -10,7 +10,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -39,24 +38,13 @@ func (c connection) SendMessage(flow protocol.Flow, flags protocol.Flags, messag
 }
 
 func (r *Router) openConnection(secured *tls.Conn, limits transport.Limits) connection {
-	return connection{transport.NewServedConn(secured, limits), r}
+	return connection{transport.NewConn(secured, limits), r}
 }
 
-// serve is transport.Conn.Serve for a connection that closes with ctx.
-func (c connection) serve(ctx context.Context, priority eventloop.Priority, handleFrame func(transport.Frame) error, handleEnd func(error)) {
-	stop := context.AfterFunc(ctx, c.Close)
-	c.Serve(priority, handleFrame, func(err error) {
-		stop()
-		handleEnd(err)
-	})
-}
-
-// serveUntilEnd serves a link or a control connection, and returns the error that ends it. These go
-// ahead of devices, so that a router that is short of CPU has its backlog at the edge and keeps its neighbors.
+// serveUntilEnd is transport.Conn.ReadFrames for a connection that closes with ctx.
 func (c connection) serveUntilEnd(ctx context.Context, handleFrame func(transport.Frame) error) error {
-	ended := make(chan error, 1)
-	c.serve(ctx, eventloop.High, handleFrame, func(err error) { ended <- err })
-	return <-ended
+	defer context.AfterFunc(ctx, c.Close)()
+	return c.ReadFrames(handleFrame)
 }
 
 func (r *Router) serveConnection(secured *tls.Conn) {
@@ -71,7 +59,7 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 	}
 }
 
-// serveDevice does not wait for the connection to end. It returns an error if it refuses the device.
+// serveDevice returns when the connection ends, with an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
 	conn := r.openConnection(secured, dataLimits)
 	device, err := r.addDevice(conn, secured)
@@ -79,13 +67,12 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 		conn.Close()
 		return err
 	}
-	conn.serve(r.ctx, eventloop.Normal, func(frame transport.Frame) error {
+	err = conn.serveUntilEnd(r.ctx, func(frame transport.Frame) error {
 		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
 		return nil
-	}, func(err error) {
-		wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
-		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
 	})
+	wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+	r.runAndFlush(func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
 	return nil
 }
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
@@ -77,9 +77,8 @@ type Router struct {
 	node  *node.Node
 	// batch collects the connections that the current step writes to.
 	batch *transport.Batch
-	// timer runs the node's timers at armedDeadline, which is at or before their deadline.
-	timer         *eventloop.Task
-	armedDeadline clock.Instant
+	// alarm is due by the deadline of the node's timers.
+	alarm *overload.Alarm
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
@@ -99,9 +98,9 @@ func Start(options Options) (*Router, error) {
 	}
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
-		armedDeadline: clock.Never, controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
+		controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
 	}
-	r.timer = eventloop.NewTask(eventloop.High, r.runTimers)
+	r.alarm = overload.NewAlarm(r.runTimers)
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
 	}
@@ -138,10 +137,7 @@ func (r *Router) runStep(batch *transport.Batch, step func(now clock.Instant)) {
 	step(now)
 	r.node.Links.DeliverLocalFrames(now)
 	r.batch = nil
-	if deadline := r.node.Timers.Deadline(); deadline < r.armedDeadline {
-		r.armedDeadline = deadline
-		r.timer.ScheduleBy(deadline)
-	}
+	r.alarm.SetBy(now, r.node.Timers.Deadline())
 }
 
 // runAndFlush is runStep for a caller that has no batch.
@@ -154,7 +150,7 @@ func (r *Router) runAndFlush(step func(now clock.Instant)) {
 // runTimers is the only step that fires timers, so that they follow the input that was waiting.
 func (r *Router) runTimers() {
 	r.runAndFlush(func(now clock.Instant) {
-		r.armedDeadline = clock.Never
+		r.alarm.Clear()
 		r.node.Advance(now)
 	})
 }
@@ -190,8 +186,9 @@ func (r *Router) Close() error {
 	r.stop()
 	err := r.listener.Close()
 	// A step that started before stop may still add a worker.
-	r.runStep(nil, nil)
-	r.timer.Cancel()
+	r.mutex.Lock()
+	r.alarm.Clear()
+	r.mutex.Unlock()
 	r.workers.Wait()
 	r.credentials.Close()
 	return err

@@ -42,7 +42,7 @@ type Options struct {
 }
 
 // Client runs a Machine on real sockets and in real time. While idle it has one
-// timer, and on Linux no goroutine. It is safe for concurrent use.
+// timer, and a goroutine for each router. It is safe for concurrent use.
 type Client struct {
 	options Options
 	// driver is the lock of machine and observed.

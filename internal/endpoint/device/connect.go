@@ -11,7 +11,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -67,7 +66,7 @@ func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 		c.reportDisconnect(attachment, cmp.Or(context.Cause(ctx), err))
 		return
 	}
-	conn := transport.NewServedConn(secured, connectionLimits)
+	conn := transport.NewConn(secured, connectionLimits)
 	peer, err := pki.ReadPeer(secured.ConnectionState())
 	if err == nil && peer.Name != router.Name {
 		err = fmt.Errorf("the certificate names router %q", peer.Name)
@@ -80,12 +79,15 @@ func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 	c.Run(func(now clock.Instant, machine *Machine) {
 		machine.HandleConnected(now, attachment, ids.Router(peer.ID), &routerConn{conn, c.driver})
 	})
-	conn.Serve(eventloop.Normal, func(frame transport.Frame) error {
-		c.driver.LockWithBatch(conn.ReaderBatch())
-		defer c.driver.Unlock()
-		c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)
-		return nil
-	}, func(err error) { c.reportDisconnect(attachment, err) })
+	// A new goroutine does not inherit the handshake's large stack.
+	go func() {
+		c.reportDisconnect(attachment, conn.ReadFrames(func(frame transport.Frame) error {
+			c.driver.LockWithBatch(conn.ReaderBatch())
+			defer c.driver.Unlock()
+			c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)
+			return nil
+		}))
+	}()
 }
 
 func (c *Client) reportDisconnect(attachment *Attachment, cause error) {

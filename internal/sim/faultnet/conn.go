@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
@@ -35,8 +33,6 @@ type conn struct {
 	network *Network
 	socket  *net.TCPConn
 	raw     syscall.RawConn
-	// adopted replaces socket and raw once the connection has moved to the event loop.
-	adopted atomic.Pointer[eventloop.Socket]
 	created time.Duration
 	// peer is a NodeID, or unknownPeer until the preamble has been read.
 	peer atomic.Int64
@@ -156,9 +152,6 @@ func (c *conn) wakeSleepers() {
 	if changed := c.changed.Swap(nil); changed != nil {
 		close(*changed)
 	}
-	if adopted := c.adopted.Load(); adopted != nil {
-		adopted.WakeBy(clock.ReadProcessClock())
-	}
 }
 
 func (c *conn) Write(data []byte) (int, error) {
@@ -224,7 +217,7 @@ func (c *conn) writeFrame(data []byte, now time.Duration) (int, error) {
 	defer frameBuffers.Put(buffer)
 	frame := appendFrame(append((*buffer)[:0], c.unsent...), data, now)
 	*buffer = frame
-	count, err := c.selectSocket().Write(frame)
+	count, err := c.socket.Write(frame)
 	if count <= len(c.unsent) {
 		c.unsent = c.unsent[count:]
 		return 0, err
@@ -269,7 +262,7 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 	}
 	go func() {
 		defer finish()
-		restCount, _ := c.selectSocket().Write((*buffer)[count:])
+		restCount, _ := c.socket.Write((*buffer)[count:])
 		c.unsent = append([]byte(nil), (*buffer)[count+restCount:]...)
 	}()
 	return len(data), nil
@@ -277,10 +270,6 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 
 // tryWriteSocket returns the count of bytes that the socket took without blocking, which is not positive after an error.
 func (c *conn) tryWriteSocket(frame []byte) int {
-	if adopted := c.adopted.Load(); adopted != nil {
-		count, _ := adopted.TryWrite(frame)
-		return count
-	}
 	count := 0
 	_ = c.raw.Write(func(descriptor uintptr) bool {
 		count, _ = syscall.Write(int(descriptor), frame)
@@ -297,7 +286,7 @@ func (c *conn) Close() error {
 	c.wakeSleepers()
 	// The deadline ends pending calls even if the socket stays open.
 	_ = c.socket.SetDeadline(expiredDeadline)
-	return c.network.closeSocket(c.selectSocket())
+	return c.network.closeSocket(c.socket)
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }

@@ -54,7 +54,7 @@ func (n *Network) Kill() {
 	var conns []*conn
 	for conn := n.conns; conn != nil; conn = conn.next {
 		conns = append(conns, conn)
-		conn.discardOnClose()
+		_ = conn.socket.SetLinger(0)
 	}
 	n.killed.Store(true)
 	n.mutex.Unlock()

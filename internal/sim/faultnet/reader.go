@@ -113,16 +113,12 @@ func (c *conn) Read(buffer []byte) (int, error) {
 // on. It holds no buffer while it waits, because most connections are idle. It
 // returns the errors that are local, and stores those that came from the peer.
 func (c *conn) readSocket(offset int) (buffer *readBuffer, count int, err error) {
-	if adopted := c.adopted.Load(); adopted != nil {
-		buffer, count, err = readAdopted(adopted, offset)
-	} else {
-		buffer, count, err = readBlocking(c.raw, offset)
-	}
+	buffer, count, err = readBlocking(c.raw, offset)
 	switch r := &c.reader; {
 	case err == nil:
 	case c.closed.Load():
 		return nil, 0, net.ErrClosed
-	case errors.Is(err, errNoInput), errors.Is(err, os.ErrDeadlineExceeded):
+	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, 0, err
 	default:
 		now := c.network.fabric.now()
@@ -186,7 +182,7 @@ func (c *conn) waitForArrival() error {
 			r.retransmitTimeout = 0
 			return nil
 		}
-		if err := c.delayRead(r.due); err != nil {
+		if err := c.sleepUntil(r.due, &c.readDeadline); err != nil {
 			return err
 		}
 	}
@@ -202,7 +198,7 @@ func (c *conn) waitForReset(silence *Fault) error {
 			}
 			until = history.Forever
 		}
-		if err := c.delayRead(until); err != nil {
+		if err := c.sleepUntil(until, &c.readDeadline); err != nil {
 			return err
 		}
 	}

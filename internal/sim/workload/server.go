@@ -13,8 +13,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 )
 
 // Mode is the first byte that a client sends, and selects the server's behavior.
@@ -64,7 +62,6 @@ type Server struct {
 
 // Serve accepts connections until ctx ends, and then closes them and listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	resources.Reserve()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for {
 		conn, err := listener.Accept()

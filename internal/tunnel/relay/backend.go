@@ -78,7 +78,6 @@ type Backend struct {
 
 // NewBackend returns an error if options.Target is invalid.
 func NewBackend(options Options) (*Backend, error) {
-	resources.Reserve()
 	backend := &Backend{
 		options: options, connectFailures: make(chan struct{}, 1), flows: getProcessFlows(),
 		admission: admission{maxOpen: resources.GetDescriptorLimit(maxPorts), maxClosed: maxPorts},

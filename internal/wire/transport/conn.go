@@ -52,7 +52,7 @@ const (
 )
 
 // Conn sends and receives frames. Sending never blocks and is safe for concurrent
-// use. The hop's acknowledgments are read with the frames, so the owner must call Serve or keep calling ReadFrame.
+// use. The hop's acknowledgments are read with the frames, so the owner must call ReadFrames or keep calling ReadFrame.
 type Conn struct {
 	// stream carries the chunks. It is a TLS connection over socket, or socket itself.
 	stream io.ReadWriter
@@ -73,8 +73,9 @@ type Conn struct {
 	// batch is the last Batch that got this connection and has not been flushed.
 	batch *Batch
 	// owed is what the next write must acknowledge.
-	owed     owedAcknowledgment
-	activity activityMeter
+	owed       owedAcknowledgment
+	inputDelay inputDelayMeter
+	activity   activityMeter
 	// delayTimer writes background, coalesced or paced frames. It is nil until the first, and runs unless delayedUntil is 0.
 	delayTimer   *time.Timer
 	delayedUntil clock.Instant
@@ -82,12 +83,7 @@ type Conn struct {
 
 // NewConn takes ownership of conn, whose handshake is complete. A connection
 // from DialTLS or ServeTLS needs fewer system calls than another TLS connection.
-func NewConn(conn net.Conn, limits Limits) *Conn { return newConn(conn, limits, false) }
-
-// NewServedConn is NewConn for an owner that calls Serve, and never ReadFrame.
-func NewServedConn(conn net.Conn, limits Limits) *Conn { return newConn(conn, limits, true) }
-
-func newConn(conn net.Conn, limits Limits, isServed bool) *Conn {
+func NewConn(conn net.Conn, limits Limits) *Conn {
 	created := &Conn{limits: limits, stream: conn}
 	if secured, ok := conn.(*tls.Conn); ok {
 		created.socket, _ = secured.NetConn().(*socket)
@@ -97,7 +93,7 @@ func newConn(conn net.Conn, limits Limits, isServed bool) *Conn {
 		created.stream = created.socket
 	}
 	created.window.limit = newInFlightLimit(created.socket.handshake.roundTrip)
-	created.socket.attach(created, isServed)
+	created.socket.attach(created)
 	return created
 }
 

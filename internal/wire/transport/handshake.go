@@ -16,7 +16,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/resources"
 )
 
 const (
@@ -170,7 +169,6 @@ func LogVersionMismatches(config *tls.Config, logger *slog.Logger) *tls.Config {
 func ServeTLS(listener net.Listener, config *tls.Config, handle func(*tls.Conn)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	resources.Reserve()
 	var pending handshakeLimiter
 	for {
 		conn, err := listener.Accept()

@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func readKernelState(raw controlledSocket) (state kernelState, isAvailable bool) {
+func readKernelState(raw syscall.RawConn) (state kernelState, isAvailable bool) {
 	err := raw.Control(func(fileDescriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if isAvailable = err == nil && info.Min_rtt != 0; isAvailable {
@@ -18,4 +20,22 @@ func readKernelState(raw controlledSocket) (state kernelState, isAvailable bool)
 		}
 	})
 	return state, err == nil && isAvailable
+}
+
+func readSocket(fileDescriptor int, buffer []byte) (int, error) {
+	return callSocket(unix.SYS_RECVFROM, fileDescriptor, buffer)
+}
+
+func writeSocket(fileDescriptor int, data []byte) (int, error) {
+	return callSocket(unix.SYS_SENDTO, fileDescriptor, data)
+}
+
+// callSocket makes a raw call, which cannot block. The runtime answers an ordinary
+// one by waking its monitor thread, which costs more than the call.
+func callSocket(number uintptr, fileDescriptor int, buffer []byte) (int, error) {
+	size, _, errno := unix.RawSyscall6(number, uintptr(fileDescriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
 }

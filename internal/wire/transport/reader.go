@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -44,8 +45,6 @@ type reader struct {
 	// isInPayload says that header is that of the current chunk.
 	isInPayload bool
 	header      chunkHeader
-	// missing is the space for the rest of the current chunk's header or payload. It is nil between chunks.
-	missing []byte
 	// partialSince is the start of a run of reads that all ended inside a chunk, or 0.
 	partialSince clock.Instant
 	scratch      [lateAcknowledgmentSize]byte
@@ -67,10 +66,8 @@ func (c *Conn) ReadCount() uint64 { return c.reader.socketReadCount + 1 }
 // ReadFrame returns the next frame. Its payload is valid until the next call.
 func (c *Conn) ReadFrame() (Frame, error) {
 	r := &c.reader
-	if !r.isInPayload {
-		r.payload.release()
-		r.payload = nil
-	}
+	r.payload.release()
+	r.payload = nil
 	for {
 		if err := c.readChunk(); err != nil {
 			r.batch.Flush()
@@ -91,24 +88,38 @@ func (c *Conn) ReadMessage(message decodable) error {
 	return frame.DecodeMessage(message)
 }
 
-// readChunk sets reader.payload if the chunk completes a frame. After errNoInput, the next call continues the chunk.
+// ReadFrames calls handleFrame for each frame, until it or the connection fails. It then closes the connection
+// and returns that error. The caller has made its last use of the peer's certificates.
+func (c *Conn) ReadFrames(handleFrame func(Frame) error) (err error) {
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		// This slice is the connection's own. Its certificates would be a quarter of an idle connection's objects.
+		clear(secured.ConnectionState().PeerCertificates)
+	}
+	for err == nil {
+		var frame Frame
+		if frame, err = c.ReadFrame(); err == nil {
+			err = handleFrame(frame)
+		}
+	}
+	c.reader.batch.Flush()
+	c.Close()
+	return err
+}
+
+// readChunk sets reader.payload if the chunk completes a frame.
 func (c *Conn) readChunk() error {
 	r := &c.reader
-	if !r.isInPayload {
-		if r.missing == nil {
-			r.chunkReadCount = 0
-			r.missing = r.scratch[:headerSize]
-		}
-		if err := c.readMissing(); err != nil {
-			return err
-		}
-		r.header = parseChunkHeader(r.scratch[:])
-		if err := c.reservePayload(r.header); err != nil {
-			return err
-		}
-		r.isInPayload = true
+	r.chunkReadCount = 0
+	if _, err := io.ReadFull(c.stream, r.scratch[:headerSize]); err != nil {
+		return err
 	}
-	if err := c.readMissing(); err != nil {
+	r.header = parseChunkHeader(r.scratch[:])
+	payload, err := c.reservePayload(r.header)
+	if err != nil {
+		return err
+	}
+	r.isInPayload = true
+	if _, err := io.ReadFull(c.stream, payload); err != nil {
 		return err
 	}
 	r.isInPayload = false
@@ -124,30 +135,19 @@ func (c *Conn) readChunk() error {
 	return nil
 }
 
-func (c *Conn) readMissing() error {
-	r := &c.reader
-	size, err := io.ReadFull(c.stream, r.missing)
-	if r.missing = r.missing[size:]; err == nil {
-		r.missing = nil
-	}
-	return err
-}
-
-// reservePayload checks header, and sets reader.missing to the space for its payload.
-func (c *Conn) reservePayload(header chunkHeader) error {
-	r := &c.reader
+// reservePayload checks header, and returns the space for its payload.
+func (c *Conn) reservePayload(header chunkHeader) ([]byte, error) {
 	if header.frameType != frameHop {
 		target, err := c.selectBuffer(header)
-		if err == nil {
-			r.missing = extendBuffer(target, header.size)
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return extendBuffer(target, header.size), nil
 	}
 	if !slices.Contains([]int{probeSize, acknowledgmentSize, timedAcknowledgmentSize, lateAcknowledgmentSize}, header.size) {
-		return fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
+		return nil, fmt.Errorf("%w: type=%d size=%d", ErrInvalidChunk, header.frameType, header.size)
 	}
-	r.missing = r.scratch[:header.size]
-	return nil
+	return c.reader.scratch[:header.size], nil
 }
 
 // selectBuffer checks the limits, and returns the buffer that the chunk's payload extends.
@@ -182,7 +182,7 @@ func (c *Conn) handleHopChunk(payload []byte) error {
 		c.owed.hasProbe = true
 		c.owed.probeOffset = r.receivedCount.Load()
 		c.owed.probeArrivalUs = toMicroseconds(c.LastReceived())
-		c.owed.probeDelayUs = uint32(c.socket.getInputDelay().Microseconds())
+		c.owed.probeDelayUs = uint32(c.sampleInputDelay().Microseconds())
 		c.requestWrite(&r.batch)
 		return nil
 	}
@@ -191,7 +191,7 @@ func (c *Conn) handleHopChunk(payload []byte) error {
 	if len(payload) >= timedAcknowledgmentSize {
 		if answered, isAnswer := c.window.takeProbe(offset); isAnswer {
 			sample := &delaySample{probe: answered, answeredAt: c.LastReceived(), wall: time.Now(), arrivalUs: binary.BigEndian.Uint32(payload[4:])}
-			sample.lateness.reverse = c.socket.getInputDelay()
+			sample.lateness.reverse = c.sampleInputDelay()
 			if len(payload) == lateAcknowledgmentSize {
 				sample.lateness.forward = time.Duration(binary.BigEndian.Uint32(payload[timedAcknowledgmentSize:])) * time.Microsecond
 			}

@@ -9,17 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
-// wrappedConn hides a connection's type, so that the event loop cannot adopt it.
+// wrappedConn hides a connection's type, so that it is read without its descriptor.
 type wrappedConn struct{ net.Conn }
 
-func TestServeContinuesAChunkAtAnyByte(t *testing.T) {
+func TestReadFramesContinuesAChunkAtAnyByte(t *testing.T) {
 	for name, wrap := range map[string]func(net.Conn) net.Conn{
-		"event loop": func(conn net.Conn) net.Conn { return conn },
-		"goroutine":  func(conn net.Conn) net.Conn { return wrappedConn{conn} },
+		"descriptor": func(conn net.Conn) net.Conn { return conn },
+		"net.Conn":   func(conn net.Conn) net.Conn { return wrappedConn{conn} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			listener, err := TCP{}.Listen("127.0.0.1:0")
@@ -38,10 +37,12 @@ func TestServeContinuesAChunkAtAnyByte(t *testing.T) {
 			copy(appendChunk(&encoded, chunkHeader{frameType: 1, lane: 1, isLast: true, size: 5}), "gment")
 			var received string
 			ended := make(chan error)
-			NewServedConn(wrap(accepted), Limits{MaxFrameSize: 100}).Serve(eventloop.Normal, func(frame Frame) error {
-				received += "[" + string(frame.Payload) + "]"
-				return nil
-			}, func(err error) { ended <- err })
+			go func() {
+				ended <- NewConn(wrap(accepted), Limits{MaxFrameSize: 100}).ReadFrames(func(frame Frame) error {
+					received += "[" + string(frame.Payload) + "]"
+					return nil
+				})
+			}()
 			for index := range encoded.bytes {
 				_, err := peer.Write(encoded.bytes[index:][:1])
 				mustSucceed(t, err)
@@ -55,24 +56,26 @@ func TestServeContinuesAChunkAtAnyByte(t *testing.T) {
 	}
 }
 
-func TestServedConnectionsEchoUntilAHandlerFails(t *testing.T) {
+func TestConnectionsEchoUntilAHandlerFails(t *testing.T) {
 	const frameCount = 500
 	limits := Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 256 << 20}
 	address, accepted := startServer(t, newServerConfig(t, protocol.Link))
 	secured, err := DialTLS(t.Context(), TCP{}, address, newClientConfig(protocol.Link))
 	mustSucceed(t, err)
-	client, server := NewServedConn(secured, limits), NewServedConn(<-accepted, limits)
+	client, server := NewConn(secured, limits), NewConn(<-accepted, limits)
 	sent, expected := rand.NewChaCha8([32]byte{}), rand.NewChaCha8([32]byte{})
 	for index := range frameCount {
 		mustSucceed(t, client.Send(nil, protocol.Flow{}, 1, 0, generateFrame(sent, index)))
 	}
-	clientEnded, serverEnded := make(chan error, 1), make(chan error, 1)
-	server.Serve(eventloop.Normal, func(frame Frame) error {
-		return server.Send(server.ReaderBatch(), protocol.Flow{}, frame.Type, 0, frame.Payload)
-	}, func(err error) { serverEnded <- err })
+	serverEnded := make(chan error, 1)
+	go func() {
+		serverEnded <- server.ReadFrames(func(frame Frame) error {
+			return server.Send(server.ReaderBatch(), protocol.Flow{}, frame.Type, 0, frame.Payload)
+		})
+	}()
 	errComplete := errors.New("every frame has returned")
 	receivedCount := 0
-	client.Serve(eventloop.Normal, func(frame Frame) error {
+	err = client.ReadFrames(func(frame Frame) error {
 		if !bytes.Equal(frame.Payload, generateFrame(expected, receivedCount)) {
 			t.Errorf("frame %d differs from the one that was sent", receivedCount)
 		}
@@ -80,8 +83,8 @@ func TestServedConnectionsEchoUntilAHandlerFails(t *testing.T) {
 			return errComplete
 		}
 		return nil
-	}, func(err error) { clientEnded <- err })
-	if err := <-clientEnded; !errors.Is(err, errComplete) {
+	})
+	if !errors.Is(err, errComplete) {
 		t.Errorf("the client ended with %v, expected %v", err, errComplete)
 	}
 	if err := <-serverEnded; err == nil {

@@ -1,17 +1,13 @@
 package transport
 
 import (
-	"cmp"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/eventloop"
 )
 
 const (
@@ -34,8 +30,6 @@ type socket struct {
 	handshake handshakeProgress
 	// owner is nil until NewConn. Until then every call goes straight to Conn.
 	owner *Conn
-	// adopted is nil unless Conn has moved to the event loop.
-	adopted eventloop.Conn
 	// descriptor is nil unless Conn is a socket in Go's poller that supports non-blocking calls.
 	descriptor *descriptor
 	// writer is nil if every write may block.
@@ -46,9 +40,8 @@ type socket struct {
 	// input holds unread, which the last read returned and TLS has not taken.
 	input  *buffer
 	unread []byte
-	// readSize is the capacity for the next read, and readError the failure of adopted.
-	readSize  int
-	readError error
+	// readSize is the capacity for the next read.
+	readSize int
 
 	// mutex guards unflushed, because TLS also writes from its Read. It is a leaf in every lock order.
 	mutex     sync.Mutex
@@ -58,16 +51,11 @@ type socket struct {
 	flushedSize int
 }
 
-func (s *socket) attach(owner *Conn, isServed bool) {
+func (s *socket) attach(owner *Conn) {
 	s.owner = owner
 	s.readSize = minReadSize
 	s.receivedAt.Store(int64(clock.ReadProcessClock()))
-	if isServed {
-		s.adopted = eventloop.Adopt(s.Conn)
-	}
-	if s.adopted != nil {
-		s.writer = s.adopted
-	} else if s.descriptor = newDescriptor(s.Conn); s.descriptor != nil {
+	if s.descriptor = newDescriptor(s.Conn); s.descriptor != nil {
 		s.writer = s.descriptor
 	} else {
 		s.writer, _ = s.Conn.(tryWriter)
@@ -82,9 +70,6 @@ func (s *socket) Read(output []byte) (int, error) {
 	}
 	if len(s.unread) == 0 {
 		s.owner.prepareRead()
-		if s.adopted != nil {
-			return 0, cmp.Or[error](s.readError, errNoInput)
-		}
 		if s.descriptor == nil {
 			size, err := s.Conn.Read(output)
 			if size > 0 {
@@ -105,28 +90,6 @@ func (s *socket) Read(output []byte) (int, error) {
 		s.unread = nil
 	}
 	return size, nil
-}
-
-// readAdopted reads once without blocking, and reports whether Read has a new result.
-func (s *socket) readAdopted() bool {
-	input := newBuffer(s.readSize)
-	size, err := s.adopted.TryRead(input.bytes[:cap(input.bytes)])
-	if size == 0 {
-		input.release()
-		s.readError = err
-		return err != nil
-	}
-	input.bytes = input.bytes[:size]
-	s.storeInput(input)
-	return true
-}
-
-// getInputDelay returns for how long the last input may have waited for this process, where that is known.
-func (s *socket) getInputDelay() time.Duration {
-	if s.adopted == nil {
-		return 0
-	}
-	return s.adopted.InputDelay()
 }
 
 func (s *socket) storeInput(input *buffer) {
@@ -173,7 +136,7 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	}
 	size := 0
 	if remainder := s.flushing.bytes[s.flushedSize:]; canBlock {
-		size, err = s.selectOutput().Write(remainder)
+		size, err = s.Conn.Write(remainder)
 	} else if s.writer != nil {
 		size, err = s.writer.TryWrite(remainder)
 	}
@@ -186,30 +149,15 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	return true, err
 }
 
-func (s *socket) selectOutput() io.WriteCloser {
-	if s.adopted != nil {
-		return s.adopted
-	}
-	return s.Conn
-}
-
 // Close sends no alert if Conn is itself a TLS connection.
 func (s *socket) Close() error {
 	if secured, ok := s.Conn.(*tls.Conn); ok {
 		return secured.NetConn().Close()
 	}
-	return s.selectOutput().Close()
-}
-
-// controlledSocket gives access to a descriptor, as syscall.RawConn does.
-type controlledSocket interface {
-	Control(function func(descriptor uintptr)) error
+	return s.Conn.Close()
 }
 
 func (s *socket) readKernelState() (kernelState, bool) {
-	if controlled, ok := s.adopted.(controlledSocket); ok {
-		return readKernelState(controlled)
-	}
 	if s.descriptor == nil {
 		return kernelState{}, false
 	}

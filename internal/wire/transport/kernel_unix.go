@@ -1,0 +1,7 @@
+//go:build unix && !linux
+
+package transport
+
+import "syscall"
+
+var readSocket, writeSocket = syscall.Read, syscall.Write
