@@ -16,6 +16,8 @@ const (
 	hopCostUs = 10_000
 	// jitterUs is the greatest of the hashed costs that spread routes over paths of similar latency.
 	jitterUs = 5_000
+	// crossingCostUs favors a path whose transit routers are all in one region, which leaves the others to the second route.
+	crossingCostUs = hopCostUs
 	// drainingCostUs makes a draining or suspect router the last resort.
 	drainingCostUs = 2 * maxRoundTripUs
 	// infiniteCost can be added to itself without overflow.

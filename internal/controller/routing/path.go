@@ -35,10 +35,12 @@ type constraints struct {
 	avoidRouters []uint32
 	// disjointFrom is a path with the same ends, whose inner routers and direct link are excluded.
 	disjointFrom []uint32
+	// avoidRegions excludes the transit routers of these regions. Unless it is empty, draining and suspect ones are excluded too.
+	avoidRegions []int32
 }
 
-func (c *constraints) withDisjointPath(routers []uint32) constraints {
-	return constraints{avoidLinks: c.avoidLinks, avoidRouters: c.avoidRouters, disjointFrom: routers}
+func (c *constraints) allowsTransit(transit transitRouter) bool {
+	return len(c.avoidRegions) == 0 || transit.cost == hopCostUs && !slices.Contains(c.avoidRegions, transit.region)
 }
 
 func (c *constraints) allowsHop(from, to uint32) bool {
@@ -98,16 +100,21 @@ func (f *pathFinder) computeJitter(entry, exit attachment) int64 {
 }
 
 func (f *pathFinder) allowsEntry(entry attachment, limits *constraints) bool {
-	return f.ingress.isTransit() || limits.allowsHop(uint32(f.ingress.id), uint32(f.graph.transits[entry.coreIndex].id))
+	return f.ingress.isTransit() || f.allowsCoreHop(uint32(f.ingress.id), entry.coreIndex, limits)
+}
+
+// allowsCoreHop reports whether a path may go from a router to the transit router with coreIndex.
+func (f *pathFinder) allowsCoreHop(from uint32, coreIndex int, limits *constraints) bool {
+	transit := f.graph.transits[coreIndex]
+	return (transit.id == f.egress.id || limits.allowsTransit(transit)) && limits.allowsHop(from, uint32(transit.id))
 }
 
 func (f *pathFinder) allowsExit(exit attachment, limits *constraints) bool {
 	if f.egress.isTransit() {
 		return true
 	}
-	transit := uint32(f.graph.transits[exit.coreIndex].id)
 	// The first check covers the exit as an inner router, whichever hop leads to it.
-	return limits.allowsHop(0, transit) && limits.allowsHop(transit, uint32(f.egress.id))
+	return f.allowsCoreHop(0, exit.coreIndex, limits) && limits.allowsHop(uint32(f.graph.transits[exit.coreIndex].id), uint32(f.egress.id))
 }
 
 // findPath compares the precomputed core path of each pair of attachments. It
@@ -132,6 +139,9 @@ func (f *pathFinder) findPath(limits *constraints) path {
 		entryCost := int64(entry.roundTripUs) + f.graph.transits[entry.coreIndex].cost
 		for _, exit := range exits {
 			cost := entryCost + f.graph.readCore(entry.coreIndex, exit.coreIndex).cost + int64(exit.roundTripUs)
+			if f.graph.transits[entry.coreIndex].region != f.graph.transits[exit.coreIndex].region {
+				cost += crossingCostUs
+			}
 			if cost >= bestCost {
 				continue
 			}
@@ -167,7 +177,7 @@ func (f *pathFinder) buildPath(entry, exit attachment, successors []int, limits 
 			next = successors[current]
 		}
 		nextID := uint32(f.graph.transits[next].id)
-		if len(routers) == protocol.MaxPathLength-1 || !limits.allowsHop(routers[len(routers)-1], nextID) {
+		if len(routers) == protocol.MaxPathLength-1 || !f.allowsCoreHop(routers[len(routers)-1], next, limits) {
 			return path{}
 		}
 		built.roundTripUs += uint32(f.graph.readCore(current, next).linkRoundTripUs)
@@ -204,7 +214,7 @@ func (f *pathFinder) searchCore(exits []attachment, limits *constraints) path {
 		for i, transit := range transits {
 			roundTripUs := f.graph.readCore(nearest, i).linkRoundTripUs
 			cost := costs[nearest] + int64(roundTripUs) + transit.cost
-			if roundTripUs >= 0 && cost < costs[i] && limits.allowsHop(uint32(transit.id), uint32(transits[nearest].id)) {
+			if roundTripUs >= 0 && cost < costs[i] && f.allowsCoreHop(uint32(transit.id), nearest, limits) {
 				costs[i], successors[i], exitOf[i] = cost, nearest, exitOf[nearest]
 			}
 		}

@@ -12,7 +12,10 @@ import (
 )
 
 const (
-	defaultUplinkCount = 3
+	// An edge router has regionalUplinkCount uplinks in each of uplinkRegionCount regions, and at least minUplinkCount in all.
+	regionalUplinkCount = 2
+	uplinkRegionCount   = 3
+	minUplinkCount      = 3
 	// clusterEpochShift is the position of the cluster epoch in a log index.
 	clusterEpochShift = 40
 )
@@ -111,23 +114,33 @@ func selectDialedPeers(config *apiv1.Router, transits []*apiv1.Router) []*apiv1.
 	return peers
 }
 
-// selectUplinks uses rendezvous hashing, so that adding or removing a transit
-// router moves only that router's links. Other regions fill in if the edge
-// router's own has too few.
+// selectUplinks spreads the links of edge over regions, its own first. It uses rendezvous
+// hashing, so that adding or removing a transit router moves few links of other routers.
 func selectUplinks(edge *apiv1.Router, transits []*apiv1.Router) []*apiv1.Router {
-	var uplinks []*apiv1.Router
-	var scores []uint64
-	for _, transit := range transits {
-		score := protocol.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id)) >> 1
+	type candidate struct {
+		score   uint64
+		transit *apiv1.Router
+	}
+	candidates := make([]candidate, len(transits))
+	for index, transit := range transits {
+		candidates[index] = candidate{protocol.HashCircuit(uint64(edge.Id)<<32|uint64(transit.Id)) >> 1, transit}
 		if transit.Region != edge.Region {
-			score |= 1 << 63
-		}
-		if index, _ := slices.BinarySearch(scores, score); index < defaultUplinkCount {
-			length := min(len(scores)+1, defaultUplinkCount)
-			scores, uplinks = slices.Insert(scores, index, score)[:length], slices.Insert(uplinks, index, transit)[:length]
+			candidates[index].score |= 1 << 63
 		}
 	}
-	return uplinks
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	var uplinks, spares []*apiv1.Router
+	regionalCounts := map[string]int{}
+	for _, each := range candidates {
+		count, isChosen := regionalCounts[each.transit.Region]
+		if count < regionalUplinkCount && (isChosen || len(regionalCounts) < uplinkRegionCount) {
+			regionalCounts[each.transit.Region]++
+			uplinks = append(uplinks, each.transit)
+		} else if len(spares) < minUplinkCount {
+			spares = append(spares, each.transit)
+		}
+	}
+	return append(uplinks, spares[:min(len(spares), max(0, minUplinkCount-len(uplinks)))]...)
 }
 
 // Index returns the ComputePlanIndex of the plan's snapshot.

@@ -69,21 +69,40 @@ func (f *routeFinder) findPair(key routeKey, hints constraints) [2]path {
 	if pair[0].isEmpty() || !pair[1].isEmpty() && comparePaths(pair[1], pair[0]) < 0 {
 		pair[0], pair[1] = pair[1], pair[0]
 	}
-	if pair[1].isEmpty() {
-		if pair[0].length > 1 {
-			pair[1] = f.findPath(pair[0].egress(), hints.withDisjointPath(pair[0].listRouters()))
-		}
+	if pair[0].isEmpty() {
 		return pair
 	}
-	for kept := range pair {
-		// The other path may use no router of this one, not even its egress.
-		excluded := slices.Concat(hints.avoidRouters, pair[kept].listRouters()[1:])
-		other := f.findPath(pair[1-kept].egress(), constraints{avoidLinks: hints.avoidLinks, avoidRouters: excluded})
-		if !other.isEmpty() && !slices.Contains(pair[kept].listRouters()[1:], uint32(other.egress())) {
-			return [2]path{pair[kept], other}
+	for _, avoidsRegions := range [...]bool{true, false} {
+		for kept := range pair {
+			if other := f.findDisjointPath(&pair[kept], &pair[1-kept], hints, avoidsRegions); !other.isEmpty() {
+				return [2]path{pair[kept], other}
+			}
 		}
 	}
 	return pair
+}
+
+// findDisjointPath returns a path that shares no router with kept, and with avoidsRegions no region of a transit router.
+// It ends where replaced does, or if that is empty where kept does.
+func (f *routeFinder) findDisjointPath(kept, replaced *path, limits constraints, avoidsRegions bool) path {
+	routers := kept.listRouters()
+	if kept.isEmpty() || avoidsRegions && (len(routers) < 3 || f.graph.regions.count == 1) {
+		return path{}
+	}
+	if avoidsRegions {
+		for _, id := range routers[1 : len(routers)-1] {
+			limits.avoidRegions = append(limits.avoidRegions, int32(f.graph.nodes[ids.Router(id)].region))
+		}
+	}
+	if replaced.isEmpty() && len(routers) > 1 {
+		limits.disjointFrom = routers
+		return f.findPath(kept.egress(), limits)
+	}
+	if replaced.isEmpty() || slices.Contains(routers[1:], uint32(replaced.egress())) {
+		return path{}
+	}
+	limits.avoidRouters = slices.Concat(limits.avoidRouters, routers[1:])
+	return f.findPath(replaced.egress(), limits)
 }
 
 // routeKey is a comparable wirev1.RouteKey.

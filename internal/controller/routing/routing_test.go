@@ -170,8 +170,9 @@ func TestPlan(t *testing.T) {
 	for id := ids.Router(11); int(id) <= len(regions); id++ {
 		previous, current := listDialed(before, id), listDialed(after, id)
 		kept := slices.DeleteFunc(slices.Clone(previous), func(transit uint32) bool { return transit == 1 })
-		if len(current) != 3 || slices.Contains(current, 8) || !slices.Equal(current[:len(kept)], kept) {
-			t.Errorf("router %d: uplinks changed from %v to %v, expected only router 1 to be replaced", id, previous, current)
+		lacksKept := slices.ContainsFunc(kept, func(transit uint32) bool { return !slices.Contains(current, transit) })
+		if len(previous) != 3 || !slices.Contains(previous, 8) || len(current) != 4 || !slices.Contains(current, 1) || lacksKept {
+			t.Errorf("router %d: uplinks changed from %v to %v, expected two in the east, routers 1 and 8, and no other change", id, previous, current)
 		}
 	}
 }
