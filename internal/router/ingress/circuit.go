@@ -29,6 +29,10 @@ type circuit struct {
 	// isDelegated says that the circuit changed its owner, and the new one has not acknowledged it.
 	isDelegated bool
 	isClosed    bool
+	// isAwaited says that the device has sent an open or a repair, and has got nothing since.
+	isAwaited bool
+	// nextSteerAt is when the stream may be told to leave a slow route, or 0 if it has used none.
+	nextSteerAt clock.Instant
 	// reportedEpoch is the last epoch in whose digest the circuit was counted.
 	reportedEpoch ids.Epoch
 	openedAt      clock.Instant
@@ -87,7 +91,7 @@ func (t *Ingress) removeCircuit(now clock.Instant, removed *circuit, reason *api
 	target.service.usedAt = now
 	t.observe(EventClosed, removed)
 	t.queueEnded(now, removed, reason)
-	t.deleteListenerIfUnused(target)
+	t.deleteListenerIfUnused(now, target)
 }
 
 // sendForward sends a device's segment on the route that it selected, or on the other if that one is down.
@@ -100,7 +104,11 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 		kind = protocol.KindOpen
 	}
 	if channel.IsOpen || flags&protocol.FlagRepair != 0 {
+		source.isAwaited = true
 		t.awaitListener(now, target)
+	}
+	if target.monitor.state != listenerReachable && flags&protocol.FlagBackground == 0 {
+		t.warnClient(source.client, target)
 	}
 	if channel.Route == protocol.RouteLearned && target.learnedPath.Len() > 0 {
 		t.sendOnRoute(now, source, kind, flags, &route{path: target.learnedPath}, &route{}, segment)
@@ -111,13 +119,12 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 		preferred = 1
 	}
 	if flags&protocol.FlagRepair != 0 {
-		t.suspectRoute(now, target, 1-preferred)
-	}
-	if channel.IsRepeat {
-		flags |= protocol.FlagRepair
-	}
-	if flags&protocol.FlagRepair != 0 {
+		t.suspectRoute(now, entry, 1-preferred)
 		t.links.ProbeLinks(now)
+	} else if channel.IsRepeat {
+		flags |= protocol.FlagRepair
+	} else if !channel.IsOpen && flags&(protocol.FlagUrgent|protocol.FlagBackground) == 0 {
+		t.steerCircuit(now, source, preferred)
 	}
 	if t.links.IsCutOff() {
 		t.useDirectLinks(now, entry)
@@ -161,7 +168,9 @@ func (t *Ingress) sendOnRoute(now clock.Instant, source *circuit, kind protocol.
 	if t.links.Send(now, flags, &t.header, segment) {
 		return true
 	}
-	t.failHop(now, protocol.Hop{From: t.Self, To: selected.path.At(1)})
+	if index := source.listener.routes.findPath(selected.path); index >= 0 && selected.isUsable(now) {
+		t.failRoute(now, source.listener.routes, index)
+	}
 	return false
 }
 
@@ -205,6 +214,7 @@ func (t *Ingress) deliverSegment(now clock.Instant, target *listener, flags prot
 	path := header.Path.Reverse()
 	channel := protocol.ChannelHeader{Channel: found.channel, Route: t.classifyArrival(now, target, flags, path)}
 	found.confirmedAt = now
+	found.isAwaited = false
 	found.receivedBytes += uint64(len(segment))
 	flow := protocol.Flow{Circuit: found.channel}
 	if !target.hasEgress(path) {
@@ -236,7 +246,7 @@ func (t *Ingress) classifyArrival(now clock.Instant, source *listener, flags pro
 	isRepair := flags&protocol.FlagRepair != 0
 	if index := t.recordArrival(now, source, path); index >= 0 {
 		if isRepair {
-			t.suspectRoute(now, source, 1-index)
+			t.suspectRoute(now, entry, 1-index)
 		}
 		return protocol.Route(index)
 	}
@@ -264,13 +274,7 @@ func (t *Ingress) handleUnreachable(now clock.Instant, target *listener, notice 
 	}
 	t.failHop(now, protocol.Hop{From: failed.At(reporter), To: failed.At(reporter + 1)})
 	t.failRoute(now, target.routes, index)
-	t.reportRouteFailure(target, notice.Sequence, index)
-}
-
-func (t *Ingress) reportRouteFailure(target *listener, sequence uint64, index int) {
-	if found := t.findCircuit(target, sequence); found != nil {
-		found.client.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_RouteFailed{
-			RouteFailed: &wirev1.RouteFailed{Channel: found.channel, Route: uint32(index)},
-		}})
+	if found := t.findCircuit(target, notice.Sequence); found != nil {
+		found.reportRouteFailure(index)
 	}
 }

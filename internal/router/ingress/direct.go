@@ -40,7 +40,7 @@ func (t *Ingress) superviseDirectRoutes(now clock.Instant) {
 		return
 	}
 	for _, entry := range t.routeEntries.Values() {
-		if slices.ContainsFunc(entry.users.Values(), func(user *listener) bool { return user.circuitCount > 0 }) {
+		if entry.isInUse() {
 			t.useDirectLinks(now, entry)
 		}
 	}

@@ -64,6 +64,7 @@ type Ingress struct {
 	servicesByName map[string]*service
 	listeners      map[ids.Binding]*listener
 	routeEntries   ordered.Map[routeKey, *routeEntry]
+	watches        ordered.Map[ids.Service, *serviceWatch]
 	// avoidedHops and avoidedRouters are the hints for the next RouteRequest.
 	avoidedHops    ordered.Map[protocol.Hop, *wirev1.Link]
 	avoidedRouters ordered.Map[ids.Router, uint32]
@@ -112,12 +113,14 @@ func (t *Ingress) sweep(now clock.Instant) {
 		t.abortCircuit(now, expired, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
 	t.sweepCache(now)
+	t.sweepWatches(now)
 	for _, known := range t.listeners {
 		known.removeExpiredLoad(now)
 	}
 	for _, entry := range t.routeEntries.Values() {
 		// A controller that was late with news of a link has left the entry without one of its egresses.
-		if !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval {
+		isLate := !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval
+		if isLate || entry.hasDetour() && now.Sub(t.linksSettleAt) < sweepInterval {
 			t.routeRefreshes.Add(entry, now)
 		}
 	}

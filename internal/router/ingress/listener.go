@@ -3,7 +3,6 @@ package ingress
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -12,16 +11,11 @@ import (
 )
 
 const (
-	// silentRank is added to the rank of a listener that leaves opens unanswered.
-	silentRank = 1 << 24
+	// retainedRank and unreachableRank are added to the rank of a listener that a controller, or this ingress, does not hear.
+	retainedRank    = 1 << 23
+	unreachableRank = 1 << 24
 	// unusableRank is the rank of a listener that takes no new stream.
 	unusableRank = math.MaxUint32
-	// silenceMargin is how long beyond its round trip a listener may take to answer.
-	silenceMargin = 150 * time.Millisecond
-	// The circuits of a listener close after exitedTimeout in which every egress
-	// reports it absent, or after offlineTimeout of silence once no ticket lists it.
-	exitedTimeout  = 3 * time.Second
-	offlineTimeout = 15 * time.Second
 )
 
 // listener is one host's listener, as seen from this ingress.
@@ -44,10 +38,9 @@ type listener struct {
 	// isRetained says that the ticket knows no live egress, and that no frame has arrived since.
 	isRetained   bool
 	circuitCount int
-	// awaitedSince is when the oldest open, repair or probe left that nothing has followed, or 0.
-	awaitedSince clock.Instant
-	// absentSince holds, for each route, since when its egress has answered only NoListener, or 0.
-	absentSince [2]clock.Instant
+	// offlineAt is when isOffline last became true.
+	offlineAt clock.Instant
+	monitor   listenerMonitor
 	// refreshedAt is when the listener last caused a refresh of the ticket.
 	refreshedAt clock.Instant
 	// learnedPath is protocol.RouteLearned. It is offered to devices until learnedUntil.
@@ -55,8 +48,8 @@ type listener struct {
 	learnedUntil clock.Instant
 	// load is nil unless the host or a router on the way is overloaded.
 	load *listenerLoad
-	// inquiry is nil unless the ingress waits for an Acknowledgment.
-	inquiry *inquiry
+	// closes is nil unless the listener has a Closed to acknowledge.
+	closes *closeQueue
 }
 
 // storeListener returns nil for an entry that is invalid.
@@ -70,6 +63,7 @@ func (t *Ingress) storeListener(now clock.Instant, owner *service, listed *wirev
 			binding: ids.Binding(listed.Binding), host: ids.Identity(listed.HostId),
 			hostKeyPrefix: listed.HostKeyPrefix, terminatorID: listed.TerminatorId, refreshedAt: -clock.Instant(protocol.HeartbeatInterval),
 		}
+		stored.monitor.timer.Fire = func(now clock.Instant) { t.checkListener(now, stored) }
 		t.listeners[stored.binding] = stored
 	}
 	var key routeKey
@@ -80,48 +74,50 @@ func (t *Ingress) storeListener(now clock.Instant, owner *service, listed *wirev
 	}
 	if previous := stored.routes; previous == nil || previous.key != key {
 		stored.routes = t.acquireRoutes(key, stored)
-		stored.absentSince = [2]clock.Instant{}
+		stored.monitor.absentAt = [2]clock.Instant{}
 		if previous != nil {
 			t.releaseRoutes(previous, stored)
 			t.announceRoutes(now, stored)
 		}
 	}
 	stored.service = owner
-	stored.rank = min(listed.Rank, silentRank-1)
+	stored.rank = min(listed.Rank, retainedRank-1)
 	stored.weight = listed.Weight
 	stored.statement = listed.Statement
+	hasChanged := !stored.isListed || stored.isRetained != listed.IsRetained
 	stored.isListed = true
 	stored.isRetained = listed.IsRetained
+	if hasChanged {
+		t.handleListingChange(now, stored)
+	}
 	return stored
 }
 
-// unlistListener probes a listener that has circuits: it may be draining, or gone.
 func (t *Ingress) unlistListener(now clock.Instant, removed *listener) {
 	removed.isListed = false
 	removed.statement = nil
-	if removed.circuitCount > 0 {
-		t.startInquiry(now, removed)
-	}
-	t.deleteListenerIfUnused(removed)
+	t.handleListingChange(now, removed)
+	t.deleteListenerIfUnused(now, removed)
 }
 
-func (t *Ingress) deleteListenerIfUnused(target *listener) {
-	if !target.isListed && target.circuitCount == 0 && target.inquiry == nil && t.listeners[target.binding] == target {
+func (t *Ingress) deleteListenerIfUnused(now clock.Instant, target *listener) {
+	if !target.isListed && target.circuitCount == 0 && target.closes == nil && t.listeners[target.binding] == target {
 		delete(t.listeners, target.binding)
 		t.releaseRoutes(target.routes, target)
+		t.forgetReachability(now, target)
 	}
 }
 
 // findListener returns the listener with binding if the ticket lists it, it has a route, and its host is not blocked.
 func (t *Ingress) findListener(cached *service, binding ids.Binding) *listener {
 	found := t.listeners[binding]
-	if found == nil || found.service != cached || !t.isReachable(found) {
+	if found == nil || found.service != cached || !t.isOffered(found) {
 		return nil
 	}
 	return found
 }
 
-func (t *Ingress) isReachable(target *listener) bool {
+func (t *Ingress) isOffered(target *listener) bool {
 	hasRoute := target.routes.routes[0].path.Len()+target.routes.routes[1].path.Len() > 0
 	return target.isListed && hasRoute && !t.pool.IsBlocked(target.host)
 }
@@ -139,65 +135,26 @@ func (l *listener) findPass(egress ids.Router) []byte {
 	return nil
 }
 
-// findAbsentSince returns since when every route's egress has reported the listener absent, or 0.
-func (l *listener) findAbsentSince() (since clock.Instant) {
-	for index, absentSince := range l.absentSince {
-		if l.routes.routes[index].path.Len() > 0 && absentSince == 0 {
-			return 0
-		}
-		since = max(since, absentSince)
-	}
-	return since
-}
-
-func (l *listener) computeAnswerTimeout() time.Duration {
-	return l.routes.findLongestRoundTrip()*3/2 + silenceMargin
-}
-
-// rankListener also starts to probe a listener that it finds silent, since no open will test it.
-func (t *Ingress) rankListener(now clock.Instant, target *listener) uint32 {
-	if target.weight == 0 || !t.isReachable(target) {
+// rankListener changes a listener's rank by what the ingress observes, and never its permission.
+func (t *Ingress) rankListener(target *listener) uint32 {
+	isUnreachable := target.monitor.state != listenerReachable
+	switch {
+	case target.weight == 0 || !t.isOffered(target) || isUnreachable && target.isRetained:
 		return unusableRank
+	case isUnreachable:
+		return target.rank + unreachableRank
+	case target.isRetained:
+		return target.rank + retainedRank
 	}
-	isOverdue := target.awaitedSince != 0 && now.Sub(target.awaitedSince) > target.computeAnswerTimeout()
-	if !isOverdue && target.findAbsentSince() == 0 {
-		return target.rank
-	}
-	t.startInquiry(now, target)
-	return target.rank + silentRank
+	return target.rank
 }
 
-func (t *Ingress) findBestRank(now clock.Instant, cached *service) uint32 {
+func (t *Ingress) findBestRank(cached *service) uint32 {
 	best := uint32(unusableRank)
 	for _, candidate := range cached.listeners {
-		best = min(best, t.rankListener(now, candidate))
+		best = min(best, t.rankListener(candidate))
 	}
 	return best
-}
-
-// awaitListener records that a frame left which the listener must answer.
-func (t *Ingress) awaitListener(now clock.Instant, target *listener) {
-	if target.awaitedSince == 0 {
-		target.awaitedSince = now
-	} else if now.Sub(target.awaitedSince) > target.computeAnswerTimeout() {
-		t.refreshTicket(now, target)
-	}
-}
-
-// recordArrival records a frame from the listener, and returns the index of the route with path, or -1.
-func (t *Ingress) recordArrival(now clock.Instant, source *listener, path protocol.Path) int {
-	source.awaitedSince = 0
-	source.isRetained = false
-	index := source.routes.findPath(path)
-	if index < 0 {
-		source.absentSince = [2]clock.Instant{}
-		return index
-	}
-	source.absentSince[index] = 0
-	source.routes.routes[index].receivedAt = now
-	source.routes.routes[index].suspectedAt = 0
-	source.routes.routes[index].downUntil = 0
-	return index
 }
 
 // refreshTicket asks for the ticket of a listener that seems to have moved, in

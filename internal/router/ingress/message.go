@@ -2,113 +2,23 @@ package ingress
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
-
-// closedGroup is circuits that closed for the same reason, and whose listener has not acknowledged that.
-type closedGroup struct {
-	closed *wirev1.Closed
-	// requestID is 0 until the group is first sent. It then takes no more circuits.
-	requestID uint64
-}
-
-// inquiry repeats the oldest closedGroup, or else a Probe, until the listener answers.
-type inquiry struct {
-	groups    []closedGroup
-	startedAt clock.Instant
-	timer     clock.Timer
-	backoff   liveness.Backoff
-}
-
-func (t *Ingress) startInquiry(now clock.Instant, target *listener) {
-	if target.inquiry != nil {
-		return
-	}
-	target.inquiry = &inquiry{startedAt: now, backoff: liveness.Backoff{Min: 2 * target.computeAnswerTimeout(), Max: exitedTimeout}}
-	target.inquiry.timer.Fire = func(now clock.Instant) { t.continueInquiry(now, target) }
-	t.Timers.Schedule(&target.inquiry.timer, now)
-}
-
-func (t *Ingress) endInquiry(target *listener) {
-	t.Timers.Cancel(&target.inquiry.timer)
-	target.inquiry = nil
-	t.deleteListenerIfUnused(target)
-}
-
-// notifyListener tells the listener of a closed circuit, until it acknowledges.
-func (t *Ingress) notifyListener(now clock.Instant, closed *circuit, reason *apiv1.Error, resumeTimeout time.Duration) {
-	t.startInquiry(now, closed.listener)
-	pending := closed.listener.inquiry
-	// Groups are sent one at a time, so few values must be distinct.
-	resumeWithinMs := uint32(resumeTimeout.Round(time.Second).Milliseconds())
-	for _, group := range slices.Backward(pending.groups) {
-		isAlike := group.closed.Error.GetCode() == reason.GetCode() && group.closed.ResumeWithinMs == resumeWithinMs
-		if isAlike && group.requestID == 0 && len(group.closed.Sequences) < protocol.MaxAuditSize {
-			group.closed.Sequences = append(group.closed.Sequences, closed.sequence)
-			return
-		}
-	}
-	pending.groups = append(pending.groups, closedGroup{closed: &wirev1.Closed{
-		Sequences: []uint64{closed.sequence}, Error: reason, ResumeWithinMs: resumeWithinMs,
-	}})
-}
-
-// continueInquiry is the inquiry's timer.
-func (t *Ingress) continueInquiry(now clock.Instant, target *listener) {
-	pending := target.inquiry
-	absentSince := target.findAbsentSince()
-	switch silence := now.Sub(pending.startedAt); {
-	case absentSince != 0 && now.Sub(absentSince) >= exitedTimeout && !target.isListed:
-		reason := newError(apierror.NoTerminator, "the listener left its routers %s ago", exitedTimeout)
-		reason.Reason = apiv1.ErrorReason_ERROR_REASON_HOST_CLOSED
-		t.abandonListener(now, target, reason)
-	case silence >= offlineTimeout && !target.isListed && target.awaitedSince != 0:
-		// After CIRCUIT_LOST the client would wait as long again for the same listener.
-		t.abandonListener(now, target, newError(apierror.NoTerminator, "the listener has been offline for %s", offlineTimeout))
-	case silence >= protocol.AuditTimeout:
-		t.endInquiry(target)
-	default:
-		t.sendInquiry(now, target)
-		deadline := now.Add(pending.backoff.Next(t.Random))
-		if exitedAt := absentSince.Add(exitedTimeout); absentSince != 0 && exitedAt > now {
-			deadline = min(deadline, exitedAt)
-		}
-		t.Timers.Schedule(&pending.timer, deadline)
-	}
-}
-
-func (t *Ingress) abandonListener(now clock.Instant, gone *listener, reason *apiv1.Error) {
-	if gone.circuitCount > 0 {
-		for _, lost := range t.circuits.Select(func(c *circuit) bool { return c.listener == gone }) {
-			t.closeTowardClient(now, lost, reason)
-		}
-	}
-	t.endInquiry(gone)
-}
 
 func (t *Ingress) newProbe() *wirev1.CircuitMessage {
 	t.lastRequestID++
 	return &wirev1.CircuitMessage{RequestId: t.lastRequestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
 }
 
-func (t *Ingress) sendInquiry(now clock.Instant, target *listener) {
-	message := t.newProbe()
-	if groups := target.inquiry.groups; len(groups) > 0 {
-		groups[0].requestID = cmp.Or(groups[0].requestID, t.lastRequestID)
-		message = &wirev1.CircuitMessage{RequestId: groups[0].requestID, Body: &wirev1.CircuitMessage_Closed{Closed: groups[0].closed}}
-	}
-	t.awaitListener(now, target)
-	for _, path := range []protocol.Path{target.routes.routes[0].path, target.routes.routes[1].path, target.learnedPath} {
-		t.sendToListener(now, 0, path, target.binding, message)
+// sendOnEachPath sends message on both routes, and on the path that the listener last chose for itself.
+func (t *Ingress) sendOnEachPath(now clock.Instant, flags protocol.Flags, target *listener, message *wirev1.CircuitMessage) {
+	for _, path := range [...]protocol.Path{target.routes.routes[0].path, target.routes.routes[1].path, target.learnedPath} {
+		t.sendToListener(now, flags, path, target.binding, message)
 	}
 }
 
@@ -160,6 +70,8 @@ func (t *Ingress) handleMessage(now clock.Instant, source *listener, flags proto
 	case *wirev1.CircuitMessage_NoListener:
 		if source != nil {
 			t.handleNoListener(now, source, path, header.Sequence)
+		} else if header.Binding == 0 && header.Incarnation == t.Incarnation {
+			t.handleRouteAnswer(now, header.Sequence, path)
 		}
 	}
 }
@@ -208,19 +120,7 @@ func (t *Ingress) handleAcknowledgment(now clock.Instant, source *listener, requ
 	if requestID == source.service.statement.requestID {
 		source.acknowledgedStatement = requestID
 	}
-	pending := source.inquiry
-	if pending == nil {
-		return
-	}
-	if len(pending.groups) > 0 && pending.groups[0].requestID == requestID {
-		pending.groups = pending.groups[1:]
-		pending.startedAt = now
-		pending.backoff.Reset()
-		t.Timers.Schedule(&pending.timer, now)
-	}
-	if len(pending.groups) == 0 {
-		t.endInquiry(source)
-	}
+	t.acknowledgeCloses(now, source, requestID)
 }
 
 // handleDenied closes what an egress refuses. The egress has told the listener.
@@ -252,11 +152,8 @@ func (t *Ingress) handleNoListener(now clock.Instant, target *listener, path pro
 		return
 	}
 	target.routes.routes[index].receivedAt = now
-	target.routes.routes[index].suspectedAt = 0
-	target.absentSince[index] = cmp.Or(target.absentSince[index], now)
-	t.reportRouteFailure(target, sequence, index)
-	if target.findAbsentSince() != 0 {
-		t.refreshTicket(now, target)
-		t.startInquiry(now, target)
+	if found := t.findCircuit(target, sequence); found != nil {
+		found.reportRouteFailure(index)
 	}
+	t.recordAbsence(now, target, index)
 }

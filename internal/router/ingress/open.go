@@ -68,12 +68,24 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 		return
 	}
 	cached := t.findUsableTicket(client, t.servicesByName[request.Service])
-	if cached != nil && !request.SkipCache && !t.isCacheOff && t.canOffer(now, cached, binding) {
-		reply(t.newOffer(now, client, cached), nil)
-		return
+	if cached != nil && !request.SkipCache && !t.isCacheOff {
+		if t.canOffer(cached, binding) {
+			reply(t.newOffer(now, client, cached), nil)
+			return
+		}
+		if missingAt := t.findMissingAt(now, cached.id, binding); missingAt != 0 {
+			reply(t.newOfferWithout(now, client, cached, binding, missingAt), nil)
+			return
+		}
 	}
 	t.dialController(now, client, dialKey{name: request.Service, binding: binding}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		granted := t.services.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
+		known := t.findUsableTicket(client, t.servicesByName[request.Service])
+		isAnswered := granted != nil || apierror.Code(answer.GetError().GetCode()) == apierror.NoTerminator
+		if binding != 0 && known != nil && isAnswered && t.findListener(known, binding) == nil {
+			reply(t.newOfferWithout(now, client, known, binding, now), nil)
+			return
+		}
 		if granted == nil {
 			reply(nil, readDialError(answer))
 			return
@@ -87,25 +99,35 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 }
 
 // canOffer reports whether the ticket has the listener with binding, or else one that answers. A cache never denies.
-func (t *Ingress) canOffer(now clock.Instant, cached *service, binding ids.Binding) bool {
+func (t *Ingress) canOffer(cached *service, binding ids.Binding) bool {
 	if binding != 0 {
 		return t.findListener(cached, binding) != nil
 	}
-	return t.findBestRank(now, cached) < unusableRank
+	return t.findBestRank(cached) < unusableRank
 }
 
 func (t *Ingress) newOffer(now clock.Instant, client *Client, cached *service) *wirev1.Offer {
-	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, client.session.index)}
+	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, client.session.index), Reachability: t.watchOffer(client, cached)}
 	for _, offered := range cached.listeners {
-		if !t.isReachable(offered) {
+		if !t.isOffered(offered) {
 			continue
 		}
+		if offered.isRetained && offered.monitor.firstProbeAt == 0 {
+			t.probeListener(now, offered)
+		}
 		entry := &wirev1.OfferedListener{
-			Binding: uint64(offered.binding), Statement: offered.statement, Rank: t.rankListener(now, offered), Weight: offered.weight,
+			Binding: uint64(offered.binding), Statement: offered.statement, Rank: t.rankListener(offered), Weight: offered.weight,
 			RoundTripUs: uint32(offered.routes.findLongestRoundTrip().Microseconds()), IsRetained: offered.isRetained,
 		}
 		offer.Listeners = append(offer.Listeners, entry)
 	}
+	return offer
+}
+
+// newOfferWithout answers a Resolve for a listener that a controller found offline at missingAt. The client is told of its return.
+func (t *Ingress) newOfferWithout(now clock.Instant, client *Client, cached *service, binding ids.Binding, missingAt clock.Instant) *wirev1.Offer {
+	offer := t.newOffer(now, client, cached)
+	offer.Reachability = t.watchMissing(client, cached.id, binding, missingAt)
 	return offer
 }
 
@@ -245,7 +267,13 @@ func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *servic
 		refusal = newBlockedError(client.identity)
 	case target == nil:
 		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", header.Binding, granted.name)
-	case !isResumed && (target.weight == 0 || t.rankListener(now, target) > t.findBestRank(now, granted)):
+	case !isResumed && target.monitor.state != listenerReachable:
+		t.warnClient(client, target)
+		refusal = newError(apierror.Rejected, "binding=%x of service %q does not answer", header.Binding, granted.name)
+	case !isResumed && t.shouldHoldOpen(target):
+		t.holdOpen(now, client, target, &waitingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)})
+		return
+	case !isResumed && (target.weight == 0 || t.rankListener(target) > t.findBestRank(granted)):
 		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, header.Binding)
 	default:
 		refusal = t.refuseUninformedOpen(now, client, target, header.Channel)

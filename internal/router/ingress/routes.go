@@ -18,11 +18,6 @@ const (
 	maxRouteBatchSize = 256
 	// downTime is how long evidence of a failure keeps segments off a route that delivers nothing.
 	downTime = 3 * time.Second
-	// suspicionMargin is how long beyond its round trip a route may leave an endpoint's test unanswered.
-	// By then controllers have announced a dead router, so the hints, which also name healthy ones, are seldom needed.
-	suspicionMargin = 1500 * time.Millisecond
-	// probeDelay is when the ingress tests a suspected route itself. The endpoint may have tested another one, such as a replaced route.
-	probeDelay = suspicionMargin / 3
 )
 
 // routeKey is a listener's egresses, ascending. The second may be 0.
@@ -34,10 +29,9 @@ type route struct {
 	roundTrip time.Duration
 	// receivedAt is when a frame last arrived on the route.
 	receivedAt clock.Instant
-	// suspectedAt is when an endpoint began to repair on the other route, with nothing received here since, or 0.
-	suspectedAt clock.Instant
-	// probeBinding is the listener that will be probed if the suspicion lasts for probeDelay, or 0 once it was.
-	probeBinding ids.Binding
+	probe      routeProbe
+	// nextRerouteAt is when slow answers may cause the next request for a replacement.
+	nextRerouteAt clock.Instant
 	// downUntil is when the route is used again although nothing has arrived on it.
 	downUntil clock.Instant
 	// avoidedUntil follows a controller's notice about a router of path, and covers the wait for a replacement.
@@ -59,14 +53,54 @@ type routeEntry struct {
 	routes [2]route
 	// users holds the listeners that refer to the entry.
 	users ordered.Map[*listener, *listener]
-	// timer judges a suspected route.
+	// timer runs checkRouteTimeouts.
 	timer clock.Timer
 	// requestedAt is when a replacement was last asked for.
 	requestedAt clock.Instant
+	// leastRoundTrips is the least sum of both round trips that the entry has had, or 0.
+	leastRoundTrips time.Duration
 }
 
 func (e *routeEntry) findLongestRoundTrip() time.Duration {
 	return max(e.routes[0].roundTrip, e.routes[1].roundTrip)
+}
+
+// findBestRoundTrip returns the round trip in which an open is expected to be answered.
+func (e *routeEntry) findBestRoundTrip(now clock.Instant) time.Duration {
+	best := e.findLongestRoundTrip()
+	for index := range e.routes {
+		if candidate := &e.routes[index]; candidate.isUsable(now) && !candidate.isLastResort(now) {
+			best = min(best, candidate.roundTrip)
+		}
+	}
+	return best
+}
+
+func (e *routeEntry) sumRoundTrips() time.Duration {
+	return e.routes[0].roundTrip + e.routes[1].roundTrip
+}
+
+// isImprovedBy reports whether a received route is much faster than the one of its rank.
+func (e *routeEntry) isImprovedBy(received []*wirev1.Route) bool {
+	current := [...]time.Duration{min(e.routes[0].roundTrip, e.routes[1].roundTrip), e.findLongestRoundTrip()}
+	for rank, candidate := range received[:min(len(received), len(current))] {
+		if e.routes[0].path.Len() > 0 && isMuchSlower(current[rank], time.Duration(candidate.RoundTripUs)*time.Microsecond) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasDetour reports whether the entry's routes are slower than they have been.
+func (e *routeEntry) hasDetour() bool { return e.sumRoundTrips() > e.leastRoundTrips+answerMargin/4 }
+
+// isNeeded is false while every listener of the entry is offline and has no circuit.
+func (e *routeEntry) isNeeded() bool {
+	return slices.ContainsFunc(e.users.Values(), func(user *listener) bool { return !user.isOffline() || user.circuitCount > 0 })
+}
+
+func (e *routeEntry) isInUse() bool {
+	return slices.ContainsFunc(e.users.Values(), func(user *listener) bool { return user.circuitCount > 0 })
 }
 
 func (e *routeEntry) encodeRoutes() (encoded []*wirev1.Route) {
@@ -126,7 +160,7 @@ func (t *Ingress) acquireRoutes(key routeKey, user *listener) *routeEntry {
 	entry := t.routeEntries.Get(key)
 	if entry == nil {
 		entry = &routeEntry{key: key, requestedAt: -clock.Instant(downTime)}
-		entry.timer.Fire = func(now clock.Instant) { t.judgeSuspects(now, entry) }
+		entry.timer.Fire = func(now clock.Instant) { t.checkRouteTimeouts(now, entry) }
 		t.routeEntries.Set(key, entry)
 	}
 	entry.users.Set(user, user)
@@ -141,13 +175,16 @@ func (t *Ingress) releaseRoutes(entry *routeEntry, user *listener) {
 	}
 }
 
-// storeRoutes applies a controller's entries. Those that come with a ticket replace only an entry that lacks a working route.
+// storeRoutes applies a controller's entries. Those that come with a ticket replace only an entry that lacks a working route or is much slower.
 func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, wasRequested bool) {
 	for _, received := range entries {
 		t.direct.storeAddresses(received.Routes)
 		entry := t.routeEntries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
-		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil)) {
+		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil) || entry.isImprovedBy(received.Routes)) {
 			t.replaceRoutes(now, entry, received.Routes)
+			if sum := entry.sumRoundTrips(); entry.isComplete() && (entry.leastRoundTrips == 0 || sum < entry.leastRoundTrips) {
+				entry.leastRoundTrips = sum
+			}
 			// A hint may name a healthy router, and so leave the controller no disjoint pair until it expires.
 			if wasRequested && t.avoidedRouters.Len() > 0 && entry.sharesTransit() {
 				t.routeRefreshes.Add(entry, now.Add(protocol.HeartbeatInterval))
@@ -172,6 +209,7 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 		if index := entry.findPath(path); index >= 0 {
 			isKept[index] = true
 			entry.routes[index].isDraining = candidate.IsDraining
+			entry.routes[index].roundTrip = time.Duration(candidate.RoundTripUs) * time.Microsecond
 		} else {
 			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, isDraining: candidate.IsDraining})
 		}
@@ -205,13 +243,16 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 func (t *Ingress) announceEntry(now clock.Instant, entry *routeEntry) {
 	for _, user := range entry.users.Values() {
 		t.announceRoutes(now, user)
+		if !user.isOffline() {
+			t.reprobeListener(now, user)
+		}
 	}
 }
 
 func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize: maxRouteBatchSize,
-		IsLive:  func(entry *routeEntry) bool { return entry.users.Len() > 0 },
+		IsLive:  (*routeEntry).isNeeded,
 		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
 			request := &wirev1.RouteRequest{AvoidLinks: t.avoidedHops.CloneValues(), AvoidRouters: t.avoidedRouters.CloneValues()}
 			for _, entry := range entries {
@@ -230,19 +271,24 @@ func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 	})
 }
 
-// failRoute keeps segments off a route, and asks for a replacement at most once a heartbeat.
+// failRoute keeps segments off a route, and asks for a replacement.
 func (t *Ingress) failRoute(now clock.Instant, entry *routeEntry, index int) {
 	entry.routes[index].downUntil = now.Add(downTime)
-	entry.routes[index].suspectedAt = 0
+	t.requestRoutes(now, entry)
+}
+
+// requestRoutes asks at most once a heartbeat.
+func (t *Ingress) requestRoutes(now clock.Instant, entry *routeEntry) {
 	if entry.requestedAt <= now {
 		entry.requestedAt = max(now, entry.requestedAt.Add(protocol.HeartbeatInterval))
 		t.routeRefreshes.Add(entry, entry.requestedAt)
 	}
 }
 
-// failRoutesWhere fails every route that matches.
+// failRoutesWhere fails every route that matches. Entries in use come last, and so are asked for first.
 func (t *Ingress) failRoutesWhere(now clock.Instant, isFailed func(*route) bool) {
-	for _, entry := range t.routeEntries.Values() {
+	unused := t.routeEntries.Select(func(entry *routeEntry) bool { return !entry.isInUse() })
+	for _, entry := range append(unused, t.routeEntries.Select((*routeEntry).isInUse)...) {
 		for index := range entry.routes {
 			if candidate := &entry.routes[index]; candidate.path.Len() > 1 && isFailed(candidate) {
 				t.failRoute(now, entry, index)
@@ -276,8 +322,16 @@ func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	hop := protocol.Hop{From: t.Self, To: ids.Router(state.PeerId)}
 	if state.Up {
 		t.avoidedHops.Delete(hop)
+		for _, watch := range t.watches.Values() {
+			for _, unreachable := range watch.unreachable {
+				if !unreachable.isOffline() {
+					t.reprobeListener(now, unreachable)
+				}
+			}
+		}
 	} else {
 		t.links.ProbeLinks(now)
+		t.suspectListenersBehind(now, hop.To)
 		t.restoreDisplacedRoutes(now, hop.To)
 		t.failHop(now, hop)
 	}
@@ -319,43 +373,6 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 			if !entry.isComplete() || isDraining || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {
 				t.routeRefreshes.Add(entry, now)
 			}
-		}
-	}
-}
-
-// suspectRoute starts to time a route that an endpoint is testing. It finds a
-// router that keeps its links up and withholds frames.
-func (t *Ingress) suspectRoute(now clock.Instant, target *listener, index int) {
-	entry := target.routes
-	suspect := &entry.routes[index]
-	if suspect.isUsable(now) && suspect.suspectedAt == 0 && now.Sub(suspect.receivedAt) > suspect.roundTrip {
-		suspect.suspectedAt = now
-		suspect.probeBinding = target.binding
-		t.Timers.ScheduleBy(&entry.timer, now.Add(probeDelay))
-	}
-}
-
-// judgeSuspects fails a route that stayed silent while the other delivered. If both are silent the listener is the likely cause.
-func (t *Ingress) judgeSuspects(now clock.Instant, entry *routeEntry) {
-	for index := range entry.routes {
-		suspect := &entry.routes[index]
-		switch deadline := suspect.suspectedAt.Add(suspect.roundTrip + suspicionMargin); {
-		case suspect.suspectedAt == 0:
-		case now < suspect.suspectedAt.Add(probeDelay):
-			t.Timers.ScheduleBy(&entry.timer, suspect.suspectedAt.Add(probeDelay))
-		case suspect.probeBinding != 0:
-			t.sendToListener(now, protocol.FlagUrgent, suspect.path, suspect.probeBinding, t.newProbe())
-			suspect.probeBinding = 0
-			t.Timers.ScheduleBy(&entry.timer, deadline)
-		case now < deadline:
-			t.Timers.ScheduleBy(&entry.timer, deadline)
-		case entry.routes[1-index].receivedAt < suspect.suspectedAt:
-			suspect.suspectedAt = 0
-		default:
-			for hop := 1; hop < suspect.path.Len()-1; hop++ {
-				addHint(t.Environment, now, &t.avoidedRouters, suspect.path.At(hop), uint32(suspect.path.At(hop)))
-			}
-			t.failRoute(now, entry, index)
 		}
 	}
 }

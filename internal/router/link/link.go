@@ -15,6 +15,9 @@ import (
 const (
 	// sampleInterval is the longest time in which a link in use measures no round trip.
 	sampleInterval = 30 * time.Second
+	// silenceMargin is the time beyond the round trip after which an answer is late, although the link stays up.
+	silenceMargin      = 50 * time.Millisecond
+	maxSlowSampleCount = 8
 	// A heartbeat is the sender's incarnation, its clock in a probe or else 0, and the answered probe's clock or 0.
 	heartbeatSize = 24
 )
@@ -45,6 +48,10 @@ type Link struct {
 	// sampleFrom is the time of the oldest probe that measures the round trip and not an outage.
 	// It is clock.Never from an outage to the next answer, and 0 once the next probe has given a sample.
 	sampleFrom clock.Instant
+	// slowSampleCount counts the samples in a row that were far above roundTrip.
+	slowSampleCount int
+	// silenceTakenAt is when TakeSilentPeers last returned the link.
+	silenceTakenAt clock.Instant
 	// isUp and roundTrip are the values that the controllers were told.
 	isUp      bool
 	roundTrip time.Duration
@@ -79,9 +86,20 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 			l.sendProbe(now)
 		} else if answer >= l.sampleFrom {
 			l.sampleFrom = 0
-			l.detector.Latency.Observe(min(now.Sub(answer), protocol.CloseTimeout))
+			l.observeRoundTrip(min(now.Sub(answer), protocol.CloseTimeout))
 		}
 	}
+}
+
+// observeRoundTrip restarts the estimate of a line that has become much longer, which its minimum would follow only in hours.
+func (l *Link) observeRoundTrip(sample time.Duration) {
+	if l.slowSampleCount++; sample <= l.roundTrip*3/2+silenceMargin {
+		l.slowSampleCount = 0
+	} else if l.slowSampleCount == maxSlowSampleCount {
+		l.slowSampleCount = 0
+		l.detector.Latency = liveness.Estimator{}
+	}
+	l.detector.Latency.Observe(sample)
 }
 
 // checkLiveness is the link's timer.

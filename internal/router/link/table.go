@@ -108,6 +108,24 @@ func (t *Table) Remove(now clock.Instant, link *Link) {
 // HasLink reports whether there is a connection to peer.
 func (t *Table) HasLink(peer ids.Router) bool { return t.links.Has(peer) }
 
+// IsAnswering reports whether the link to peer is up, and has been heard since its last probe.
+func (t *Table) IsAnswering(peer ids.Router) bool {
+	link := t.links.Get(peer)
+	return link != nil && link.isUp && link.conn.LastReceived() >= link.probedAt
+}
+
+// TakeSilentPeers returns the peers whose answer to a probe is late, once for each silence.
+func (t *Table) TakeSilentPeers(now clock.Instant) (peers []ids.Router) {
+	for _, link := range t.links.Values() {
+		heardAt := link.conn.LastReceived()
+		if heardAt < link.probedAt && link.silenceTakenAt <= heardAt && now.Sub(link.probedAt) >= link.detector.Latency.Timeout(silenceMargin) {
+			link.silenceTakenAt = now
+			peers = append(peers, link.peer)
+		}
+	}
+	return peers
+}
+
 // Receive handles a frame from link, and closes the link if the frame is invalid.
 func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameType, flags protocol.Flags, payload []byte) {
 	if t.links.Get(link.peer) != link {
