@@ -88,6 +88,8 @@ type clientEnd struct {
 	target *target
 	// dial is nil once the host has accepted.
 	dial *dialState
+	// repeatAt is from PostponeOpen.
+	repeatAt clock.Instant
 }
 
 type dialState struct {
@@ -179,11 +181,9 @@ func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
 	s.update(now)
 }
 
-// PostponeOpen delays the repetition of the open, because a node on its way has a queue.
-func (s *Stream) PostponeOpen(now clock.Instant, delay time.Duration) {
-	s.activate().PostponeOpen(delay)
-	s.update(now)
-}
+// PostponeOpen repeats no open of a dialed stream before deadline, because a node on its way has a queue.
+// Its timeouts still have the ingress checked.
+func (s *Stream) PostponeOpen(deadline clock.Instant) { s.side.(*clientEnd).repeatAt = deadline }
 
 // Detach says that a dialed stream has lost its channel. It then waits without limit for Attach or Fail.
 func (s *Stream) Detach(now clock.Instant) {
@@ -292,11 +292,14 @@ func (c *clientEnd) ComputeOpenOverhead() int {
 }
 
 // Transmit implements stream.Output.
-func (c *clientEnd) Transmit(_ clock.Instant, route stream.Route, flags protocol.Flags, segment stream.Segment) {
+func (c *clientEnd) Transmit(now clock.Instant, route stream.Route, flags protocol.Flags, segment stream.Segment) {
 	key := &c.key
 	envelope := secure.Envelope{Form: secure.FormData}
 	channelRoute := protocol.Route(route)
 	isOpen := segment.Has(stream.FlagOpen)
+	if isOpen && segment.Has(stream.FlagPing) && now < c.repeatAt {
+		return
+	}
 	if isOpen {
 		envelope = secure.Envelope{Form: secure.FormOpen, Stream: c.id}
 		channelRoute = protocol.RouteBoth

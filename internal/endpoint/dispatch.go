@@ -158,7 +158,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	route := owner.learnRoutes(now, header, true)
 	host.attach(now, owner, route, header, incoming)
 	host.receive(now, route, flags, incoming)
-	if open.hasHadTurn || l.endpoint.scheduler.TryStart() {
+	if open.hasHadTurn || l.endpoint.scheduler.TryStart(now, uint64(header.Identity)) {
 		l.offerStream(now, host)
 	} else {
 		l.queueStream(now, *header, host, len(incoming.Payload))

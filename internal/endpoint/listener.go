@@ -110,7 +110,7 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 	if e.listeners == nil {
 		e.listeners = map[ids.Binding]*Listener{}
 		scheduler := overload.NewScheduler(overload.Config{
-			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), TurnLength: overload.OpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: e.config.AfterInput,
+			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: e.config.AfterInput,
 		})
 		e.scheduler = &scheduler
 	}

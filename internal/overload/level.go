@@ -13,10 +13,12 @@ const (
 	targetDelay = 40 * time.Millisecond
 	// updateInterval is the least time between two values of a level.
 	updateInterval = 50 * time.Millisecond
-	// drainDuration is the time in which a level aims to remove an excess backlog. It exceeds the time in which peers learn of a change.
+	// drainDuration is the time in which a level aims to remove an excess backlog.
 	drainDuration = 500 * time.Millisecond
+	// feedbackDelay is the time from a change of level to its effect on the arrivals, besides one interval. It also smooths the capacity.
+	feedbackDelay = 250 * time.Millisecond
 	// idleDuration is the time without a queue that ends a level.
-	idleDuration = 500 * time.Millisecond
+	idleDuration = time.Second
 	// maxInterval admits a tenth of the work of sources that start some every six seconds.
 	maxInterval = time.Minute
 )
@@ -37,17 +39,35 @@ type Level struct {
 
 	// interval is 0 while the server admits all. obeyedInterval follows it as fast as the sources do, which learn of it when they send.
 	interval, obeyedInterval time.Duration
+	// capacity is the rate at which tasks start while some wait, in tasks a second.
+	capacity float64
 	// arrivalCount and startCount count the tasks since updatedAt.
 	arrivalCount, startCount int
-	updatedAt                clock.Instant
+	// sourceCounts holds each source's part of arrivalCount.
+	sourceCounts map[uint64]int
+	updatedAt    clock.Instant
 	// queuedAt is when a task was last seen to have waited.
 	queuedAt clock.Instant
 	// load is nil unless some peer may hold a level.
 	load *wirev1.Load
 }
 
-// RecordArrival counts a task that was offered.
-func (l *Level) RecordArrival() { l.arrivalCount++ }
+// RecordArrival counts a task that source has offered, unless it is far beyond the level.
+// Otherwise a source that ignores its level would raise that of all others.
+func (l *Level) RecordArrival(source uint64) {
+	if l.interval == 0 {
+		return
+	}
+	if count := l.sourceCounts[source]; float64(count) < l.computeAllowance(2*updateInterval) {
+		l.sourceCounts[source] = count + 1
+		l.arrivalCount++
+	}
+}
+
+// computeAllowance returns the tasks that one source may offer within duration.
+func (l *Level) computeAllowance(duration time.Duration) float64 {
+	return 1 + duration.Seconds()/l.obeyedInterval.Seconds()
+}
 
 // RecordStart counts a task that was started.
 func (l *Level) RecordStart() { l.startCount++ }
@@ -68,27 +88,40 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 	case idle >= idleDuration:
 		l.interval = 0
 	case l.interval > 0:
+		backlog.Length = min(backlog.Length, int(float64(backlog.KeyCount)*l.computeAllowance(feedbackDelay)))
+		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
 		l.adjustInterval(elapsed, idle, backlog)
 	case backlog.Delay > targetDelay:
 		// The first estimate gives each waiting source an equal share.
-		l.interval = min(time.Duration(backlog.KeyCount)*elapsed/time.Duration(max(l.startCount, 1)), Lifetime)
+		l.capacity = float64(max(l.startCount, 1)) / elapsed.Seconds()
+		l.interval = min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/l.capacity), Lifetime)
 		l.obeyedInterval = l.interval
 	}
-	l.updatedAt, l.arrivalCount, l.startCount = now, 0, 0
+	l.updatedAt, l.arrivalCount, l.startCount, l.sourceCounts = now, 0, 0, nil
+	if l.interval > 0 {
+		l.sourceCounts = map[uint64]int{}
+	}
 	if l.interval > 0 || l.load != nil && now.Sub(l.queuedAt) < idleDuration+Lifetime {
-		l.load = &wirev1.Load{DelayUs: uint32(min(backlog.Delay, maxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node}
+		l.load = &wirev1.Load{DelayUs: uint32(min(backlog.Delay, MaxDelay).Microseconds()), IntervalUs: uint32(l.interval.Microseconds()), Node: l.Node}
 	} else {
 		l.load = nil
 	}
 }
 
 func (l *Level) adjustInterval(elapsed, idle time.Duration, backlog Backlog) {
-	startCount := float64(max(l.startCount, 1))
-	excessLength := float64(backlog.Length) - startCount*targetDelay.Seconds()/elapsed.Seconds()
-	targetCount := max(startCount-excessLength*elapsed.Seconds()/drainDuration.Seconds(), startCount/2)
-	// Without a queue the counts say nothing about the capacity, so the level falls ever faster.
-	ratio := min(max(float64(l.arrivalCount)/targetCount, 0.5), 2) * math.Exp2(-2*idle.Seconds()/idleDuration.Seconds())
+	if startRate := float64(max(l.startCount, 1)) / elapsed.Seconds(); idle < elapsed || startRate > l.capacity {
+		l.capacity = smooth(l.capacity, startRate, elapsed, feedbackDelay)
+	}
+	excessLength := float64(backlog.Length) - l.capacity*targetDelay.Seconds()
+	targetRate := max(l.capacity-excessLength/drainDuration.Seconds(), l.capacity/2)
+	ratio := min(max(float64(l.arrivalCount)/elapsed.Seconds()/targetRate, 0.5), 2)
+	// Without a queue the capacity may be higher than it was, or the load lower, so the level falls ever faster.
+	ratio /= 1 + math.Pow(2*idle.Seconds()/idleDuration.Seconds(), 4)
 	l.interval = min(max(time.Duration(float64(l.obeyedInterval)*ratio), time.Microsecond), maxInterval)
-	lag := min(max(l.obeyedInterval, 2*updateInterval), drainDuration)
-	l.obeyedInterval += time.Duration(float64(l.interval-l.obeyedInterval) * min(elapsed.Seconds()/lag.Seconds(), 1))
+	l.obeyedInterval = time.Duration(smooth(float64(l.obeyedInterval), float64(l.interval), elapsed, feedbackDelay+min(l.obeyedInterval, feedbackDelay)))
+}
+
+// smooth moves mean toward a sample that has held for elapsed.
+func smooth(mean, sample float64, elapsed, timeConstant time.Duration) float64 {
+	return mean + (sample-mean)*min(elapsed.Seconds()/timeConstant.Seconds(), 1)
 }

@@ -15,8 +15,8 @@ const (
 	Lifetime = 1500 * time.Millisecond
 	// BurstDuration is the unused time that a source may make up for at once.
 	BurstDuration = 100 * time.Millisecond
-	// maxDelay bounds how long a peer's Load postpones a repeated request.
-	maxDelay = 5 * time.Second
+	// MaxDelay bounds how long a peer's Load postpones a repeated request.
+	MaxDelay = 5 * time.Second
 	// maxNodeLength bounds the text that a peer can put in an error message.
 	maxNodeLength = 300
 )
@@ -30,20 +30,23 @@ type Limit struct {
 	usedAt clock.Instant
 }
 
-// Update replaces the Load, unless another node has a stricter one. The first operation gets a random phase, so that the sources do not send together.
+// Update replaces the Load. The first operation gets a random phase, so that the sources do not send together.
 func (l *Limit) Update(now clock.Instant, load *wirev1.Load, random *rand.Rand) {
 	interval := min(time.Duration(load.GetIntervalUs())*time.Microsecond, maxInterval)
-	node := strings.ToValidUTF8(load.GetNode()[:min(len(load.GetNode()), maxNodeLength)], "")
-	if node != l.node && interval < l.Interval(now) {
-		return
-	}
 	if !l.IsActive(now) {
 		l.usedAt = now.Add(-BurstDuration - time.Duration(random.Float64()*float64(interval)))
 	}
-	l.node = node
+	l.node = strings.ToValidUTF8(load.GetNode()[:min(len(load.GetNode()), maxNodeLength)], "")
 	l.interval = interval
-	l.delay = min(time.Duration(load.GetDelayUs())*time.Microsecond, maxDelay)
+	l.delay = min(time.Duration(load.GetDelayUs())*time.Microsecond, MaxDelay)
 	l.expiresAt = now.Add(Lifetime)
+}
+
+// Tighten is Update for one of several nodes in a row. It keeps the stricter Load of another node.
+func (l *Limit) Tighten(now clock.Instant, load *wirev1.Load, random *rand.Rand) {
+	if load.GetNode() == l.node || time.Duration(load.GetIntervalUs())*time.Microsecond >= l.Interval(now) {
+		l.Update(now, load, random)
+	}
 }
 
 // Interval returns the level, or 0 if the peer admits all.

@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// OpenTurnLength is the number of opens in one turn. With the frames that follow from them they take about 10 ms.
-	OpenTurnLength = 32
+	// roundDuration is the time in which a turn and the following pass over the input should end. Established streams wait that long.
+	roundDuration = 10 * time.Millisecond
+	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
+	MinOpenTurnLength = 8
+	maxTurnGrowth     = 32
 	// OpenTimeout is the longest wait of an open for its turn.
 	OpenTimeout = 500 * time.Millisecond
 	// maxQueueSize bounds the memory of one Scheduler's tasks, in bytes. Each counts as its size plus taskOverhead.
@@ -35,8 +38,8 @@ type AfterInput func(run func(now clock.Instant))
 type Config struct {
 	// Node names the server in refusals and in its Load.
 	Node string
-	// TurnLength is the number of tasks that start between two passes over the input.
-	TurnLength int
+	// MinTurnLength is the least number of tasks that start between two passes over the input.
+	MinTurnLength int
 	// Timeout is the wait at which a task is shed.
 	Timeout time.Duration
 	// AfterInput may be nil if input never waits. Every task then starts at once.
@@ -49,9 +52,10 @@ type Config struct {
 type Scheduler struct {
 	config Config
 	queue  fairqueue.Queue[uint64, Task]
-	// startedCount counts the tasks of this turn. At TurnLength, runTurn is due. Otherwise queue is empty.
-	startedCount int
-	level        Level
+	// startedCount counts the tasks of this turn. At turnLength, runTurn is due, since turnEndedAt. Otherwise queue is empty.
+	startedCount, turnLength int
+	turnEndedAt              clock.Instant
+	level                    Level
 	// maxDelay is the longest wait since TakeMaxDelay.
 	maxDelay time.Duration
 	// notified holds the routes that were sent notifiedLoad.
@@ -66,32 +70,31 @@ type route struct {
 
 // NewScheduler returns an idle Scheduler.
 func NewScheduler(config Config) Scheduler {
-	return Scheduler{config: config, queue: fairqueue.Queue[uint64, Task]{MaxSize: maxQueueSize, Timeout: config.Timeout}, level: Level{Node: config.Node}}
+	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: fairqueue.Queue[uint64, Task]{MaxSize: maxQueueSize, Timeout: config.Timeout}, level: Level{Node: config.Node}}
 }
 
-// TryStart reports whether the caller may start one task now. Otherwise it must call Enqueue.
-func (s *Scheduler) TryStart() bool {
-	if s.config.AfterInput != nil && s.startedCount == s.config.TurnLength {
+// TryStart reports whether the caller may start one task of key now. Otherwise it must call Enqueue.
+func (s *Scheduler) TryStart(now clock.Instant, key uint64) bool {
+	s.level.RecordArrival(key)
+	if s.config.AfterInput != nil && s.startedCount >= s.turnLength {
 		return false
 	}
-	s.level.RecordArrival()
-	s.recordStart()
+	s.level.RecordStart()
+	if s.config.AfterInput != nil {
+		if s.startedCount++; s.startedCount == s.turnLength {
+			s.endTurn(now)
+		}
+	}
 	return true
 }
 
-func (s *Scheduler) recordStart() {
-	s.level.RecordStart()
-	if s.config.AfterInput == nil {
-		return
-	}
-	if s.startedCount++; s.startedCount == s.config.TurnLength {
-		s.config.AfterInput(s.runTurn)
-	}
+func (s *Scheduler) endTurn(now clock.Instant) {
+	s.startedCount, s.turnEndedAt = s.turnLength, now
+	s.config.AfterInput(s.runTurn)
 }
 
 // Enqueue follows a TryStart that has failed. Keys take turns, and size is the memory that task holds.
 func (s *Scheduler) Enqueue(now clock.Instant, key uint64, size int, task Task) {
-	s.level.RecordArrival()
 	if !s.queue.Push(now, key, task, taskOverhead+size) {
 		task(now, s.newRefusal("queued_size=%d of this source, total_size=%d, limit=%d", s.queue.KeySize(key), s.queue.Size(), maxQueueSize))
 	}
@@ -99,24 +102,30 @@ func (s *Scheduler) Enqueue(now clock.Instant, key uint64, size int, task Task) 
 
 // Submit is TryStart or else Enqueue.
 func (s *Scheduler) Submit(now clock.Instant, key uint64, size int, task Task) {
-	if s.TryStart() {
+	if s.TryStart(now, key) {
 		task(now, nil)
 	} else {
 		s.Enqueue(now, key, size, task)
 	}
 }
 
-// runTurn keeps startedCount at TurnLength while it runs tasks, so that those which they submit overtake none.
+// runTurn keeps startedCount at turnLength while it runs tasks, so that those which they submit overtake none.
 func (s *Scheduler) runTurn(now clock.Instant) {
 	s.maxDelay = max(s.maxDelay, s.queue.Delay(now))
 	s.updateLevel(now)
+	if now.Sub(s.turnEndedAt) > roundDuration {
+		s.turnLength = max(s.turnLength-s.turnLength/4, s.config.MinTurnLength)
+	} else if s.queue.Len() > 0 {
+		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)
+	}
+	s.startedCount = s.turnLength
 	if now >= s.queue.Deadline() {
 		refusal := s.newRefusal("the request waited for timeout=%s behind queued_count=%d others", s.config.Timeout, s.queue.Len()-1)
 		for task, isFound := s.queue.PopExpired(now); isFound; task, isFound = s.queue.PopExpired(now) {
 			task(now, refusal)
 		}
 	}
-	for count := range s.config.TurnLength {
+	for count := range s.turnLength {
 		task, isFound := s.queue.Pop()
 		if !isFound {
 			s.startedCount = count
@@ -125,7 +134,7 @@ func (s *Scheduler) runTurn(now clock.Instant) {
 		s.level.RecordStart()
 		task(now, nil)
 	}
-	s.config.AfterInput(s.runTurn)
+	s.endTurn(now)
 }
 
 func (s *Scheduler) newRefusal(format string, arguments ...any) error {

@@ -106,9 +106,7 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	}
 	roundTrip := a.detector.Latency.Smoothed() + c.remote.roundTrip
 	c.stream.Attach(now, roundTrip)
-	delay := a.measureLoadDelay(now, c.remote.binding)
-	c.stream.PostponeOpen(now, 2*delay)
-	return roundTrip + delay
+	return roundTrip + c.postponeOpen(now)
 }
 
 // closeCircuit tells the ingress that the stream has left its circuit. A nil cause is not passed on to the listener.

@@ -14,7 +14,7 @@ import (
 )
 
 // overloadTimeout is how long a dial waits for an overloaded node before it fails with OVERLOADED.
-const overloadTimeout = time.Second
+const overloadTimeout = 750 * time.Millisecond
 
 // deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener.
 // The newest goes first, so that under a lasting overload the admitted dials are fast.
@@ -24,6 +24,9 @@ type deferredDials struct {
 	timer clock.Timer
 	// firstAt and lastAt are when the first and the last dial were deferred since the target last had none. acceptedAt is when one last succeeded.
 	firstAt, lastAt, acceptedAt clock.Instant
+	// interval is the level that last deferred a dial, at limitedAt. releasedAt is when a dial last left.
+	interval              time.Duration
+	limitedAt, releasedAt clock.Instant
 }
 
 // handleLoad records the level of a's router, or of a listener.
@@ -41,6 +44,11 @@ func (a *Attachment) handleLoad(now clock.Instant, load *wirev1.Load) {
 	}
 	limit.Update(now, load, a.machine.config.Random)
 	a.applyLoad(now)
+	for _, channel := range a.channels.Values() {
+		if !channel.isAnswered {
+			channel.postponeOpen(now)
+		}
+	}
 }
 
 // findListenerLoad returns a Limit that admits all for a listener that has none.
@@ -51,9 +59,11 @@ func (a *Attachment) findListenerLoad(binding ids.Binding) *overload.Limit {
 	return new(overload.Limit)
 }
 
-// measureLoadDelay returns how much later than usual the answer to an open to binding may come.
-func (a *Attachment) measureLoadDelay(now clock.Instant, binding ids.Binding) time.Duration {
-	return a.load.Delay(now) + a.findListenerLoad(binding).Delay(now)
+// postponeOpen keeps the channel from repeating an open that may still be queued, and returns the delay of the queues on its way.
+func (c *Channel) postponeOpen(now clock.Instant) time.Duration {
+	delay := c.attachment.load.Delay(now) + c.attachment.findListenerLoad(c.remote.binding).Delay(now)
+	c.stream.PostponeOpen(c.attachedAt.Add(min(4*delay, overload.MaxDelay)))
+	return delay
 }
 
 // admit returns preferred, or else the best other listener whose level admits the dial, and charges the dial
@@ -80,6 +90,7 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 		ingress.recordDeferral(now)
 	}
 	d.err = blocker.NewRefusal()
+	d.target.deferred.interval, d.target.deferred.limitedAt = blocker.Interval(now), now
 	d.postpone(now, blocker.NextAllowedAt(now))
 	return nil
 }
@@ -123,6 +134,13 @@ func (q *deferredDials) findDeadline(d *dial) clock.Instant {
 func (t *target) releaseDials(now clock.Instant) {
 	m, deferred := t.machine, &t.deferred
 	for lastIndex := len(deferred.dials) - 1; lastIndex >= 0 && !deferred.timer.IsScheduled(); lastIndex = len(deferred.dials) - 1 {
+		// The backlog of all sources would overload the node again if it left at once when the level falls.
+		spacing := min(deferred.interval, overloadTimeout) >> (1 + now.Sub(deferred.limitedAt)/overload.BurstDuration)
+		if releaseAt := deferred.releasedAt.Add(spacing); now < releaseAt {
+			m.config.Timers.Schedule(&deferred.timer, releaseAt)
+			break
+		}
+		deferred.releasedAt = max(deferred.releasedAt.Add(spacing), now.Add(-time.Millisecond))
 		d := deferred.dials[lastIndex]
 		deferred.dials = slices.Delete(deferred.dials, lastIndex, lastIndex+1)
 		if d.done != nil && (!m.canOpen() || !t.isAuthorized() || !d.tryOpen(now)) {

@@ -156,13 +156,6 @@ func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
 // PingCount returns the pings that were sent since the peer was last heard.
 func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
-// PostponeOpen adds delay to the timeout of an open.
-func (m *Machine) PostponeOpen(delay time.Duration) {
-	if m.link == linkOpening && m.recovery.overdueAt != clock.Never {
-		m.recovery.overdueAt = m.recovery.overdueAt.Add(delay)
-	}
-}
-
 // Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
 func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery

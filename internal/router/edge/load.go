@@ -16,7 +16,7 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 		return
 	}
 	if header.IsOpen && !header.IsRepeat {
-		if d.sendLoad(now); !d.server.Scheduler.TryStart() {
+		if d.sendLoad(now); !d.server.Scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
 			d.queueOpen(now, flags, *header, bytes.Clone(segment))
 			return
 		}

@@ -29,7 +29,7 @@ func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.
 	isFromHost := load.GetBinding() != 0 && target.hasEgress(path)
 	for index := range target.load.limits {
 		if route := target.routes.routes[index].path; isFromHost || route.Len() >= path.Len() && route.Prefix(path.Len()) == path {
-			target.load.limits[index].Update(now, load, t.Random)
+			target.load.limits[index].Tighten(now, load, t.Random)
 		}
 	}
 }

@@ -2,11 +2,16 @@ package link
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
+
+// maxCopyDelay bounds the wait of an open's second copy or repetition. The stream has probably
+// been answered or has ended by then, and the host would answer the copy with more frames.
+const maxCopyDelay = 100 * time.Millisecond
 
 // admitOpen routes an open in its turn, and tells its ingress of this router's level. An open that
 // is shed is only dropped, because its copy on the other route may reach the host.
@@ -15,13 +20,14 @@ func (t *Table) admitOpen(now clock.Instant, flags protocol.Flags, header *proto
 		notice := t.newNotice(header, protocol.KindMessage)
 		t.SendMessage(now, protocol.FlagUrgent, &notice, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Load{Load: load}})
 	}
-	if t.Scheduler.TryStart() {
+	if t.Scheduler.TryStart(now, uint64(header.Identity)) {
 		t.routeFrame(now, flags, header, frame, body)
 		return
 	}
-	queued := bytes.Clone(frame)
+	queued, queuedAt := bytes.Clone(frame), now
 	t.Scheduler.Enqueue(now, uint64(header.Identity), len(queued), func(now clock.Instant, refusal error) {
-		if body, err := t.received.Parse(queued); err == nil && refusal == nil {
+		isStale := flags&protocol.FlagRepair != 0 && now.Sub(queuedAt) > maxCopyDelay
+		if body, err := t.received.Parse(queued); err == nil && refusal == nil && !isStale {
 			t.routeFrame(now, flags, &t.received, queued, body)
 		}
 	})

@@ -89,8 +89,8 @@ func New(now clock.Instant, options Options) *Node {
 		handleConfig: options.HandleConfig,
 	}
 	name := fmt.Sprintf("router %q", options.Name)
-	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, TurnLength: overload.OpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: options.AfterInput})
-	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, TurnLength: handshakeTurnLength, Timeout: handshakeTimeout, AfterInput: options.AfterInput})
+	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: overload.MinOpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: options.AfterInput})
+	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: handshakeTurnLength, Timeout: handshakeTimeout, AfterInput: options.AfterInput})
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
 	n.Links = link.NewTable(environment, handler{n})
