@@ -176,9 +176,6 @@ func (a *Admin) readFinalState(ctx context.Context) {
 	}
 }
 
-// HandleEpisode does nothing, because faults reach the administrators only through the network.
-func (a *Admin) HandleEpisode(context.Context, timeline.Episode) {}
-
 // Measure returns nothing, because no fault targets the administrators.
 func (a *Admin) Measure(context.Context) timeline.Scores { return nil }
 

@@ -26,8 +26,14 @@ func breaksPaths(fault history.Fault) bool {
 	return fault.Kind == history.FaultRoam
 }
 
+// mayStopAnyEndpoint excludes the outage of a data center: the streams of its hosts are
+// ineligible, and no other stream is excused.
+func mayStopAnyEndpoint(fault history.Fault) bool {
+	return fault.Devices && (!fault.DataCenter || !stopsNodes(fault.Kind))
+}
+
 func actsOnEndpoints(fault history.Fault) bool {
-	return fault.Kind == history.FaultRoam || fault.Devices && (len(fault.Routers) > 0 || len(fault.Controllers) == 0)
+	return fault.Kind == history.FaultRoam || mayStopAnyEndpoint(fault) && (len(fault.Routers) > 0 || len(fault.Controllers) == 0)
 }
 
 func sharesRouter(path, routers []ids.Router) bool {
@@ -133,7 +139,7 @@ func (a *Analysis) checkSingleOwner(rule *Rule, countEvents func(history.Ownersh
 func (a *Analysis) checkRepairs(rule *Rule) {
 	mustRepair := func(from, to time.Duration) bool {
 		return a.Truth.getServing(from, to) != 0 && !slices.ContainsFunc(a.Faults, func(fault history.Fault) bool {
-			recoverable := fault.Kind == history.FaultRoam || stopsNodes(fault.Kind) && !fault.Devices && (fault.Transit || fault.Kind != history.FaultPause)
+			recoverable := fault.Kind == history.FaultRoam || stopsNodes(fault.Kind) && !mayStopAnyEndpoint(fault) && (fault.Transit || fault.Kind != history.FaultPause)
 			return breaksPaths(fault) && !recoverable && fault.Start <= to && fault.End+settleTime >= from
 		})
 	}

@@ -88,6 +88,26 @@ func TestRun(t *testing.T) {
 	}
 }
 
+func TestLossIsPredictedAndResetCircuitsAreRedialed(t *testing.T) {
+	directory := t.TempDir()
+	_, output := executeCommand("run", "testdata/small-loss.yaml", "--output", directory, "--setup-timeout", "2m", "--leak-timeout", "0")
+	t.Log(output)
+	recorded, err := history.Load(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(recorded.Incidents) > 0 || len(recorded.Predictions) != 1 {
+		t.Fatalf("incidents = %v, predictions = %v", recorded.Incidents, recorded.Predictions)
+	}
+	const expectedPrefix = "cut_off_routers=[access-east-1 access-east-2] lost_services=[eastern-1 eastern-2] "
+	if prediction := recorded.Predictions[0]; prediction.Predicted != prediction.Expected || !strings.HasPrefix(prediction.Expected, expectedPrefix) {
+		t.Errorf("prediction = %+v, expected that both start with %q", prediction, expectedPrefix)
+	}
+	if redialCount, resetCount := len(recorded.Connects), len(recorded.Streams); redialCount == 0 || redialCount > resetCount {
+		t.Errorf("%d circuits were redialed, and %d were reset", redialCount, resetCount)
+	}
+}
+
 func TestWorkersAgreeWithoutCoordination(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the workers' start time leaves 15 s for set-up")

@@ -84,3 +84,9 @@ type MachineSample struct {
 	// Steal is the time that the hypervisor withheld.
 	Busy, Steal time.Duration `history:"coarse"`
 }
+
+// Prediction describes the effect of the outage at At, as the cluster predicted it and by the ground truth.
+type Prediction struct {
+	At                  time.Duration
+	Predicted, Expected string
+}

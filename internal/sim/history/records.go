@@ -27,7 +27,7 @@ const Forever = time.Duration(math.MaxInt64 / 4)
 type Record interface {
 	Run | Region | Fault | Connect | Login | Lookup | Write | Read | Revocation | Stream | Gap |
 		RouterRestart | Ownership | OwnershipViolation | ProcessSample | Incident |
-		Grant | Transfer | Count | FinalState | Residue | MachineSample
+		Grant | Transfer | Count | FinalState | Residue | MachineSample | Prediction
 }
 
 // History is the union of the records of all processes, in no particular order.
@@ -54,6 +54,7 @@ type History struct {
 	FinalStates         []FinalState
 	Residues            []Residue
 	MachineSamples      []MachineSample
+	Predictions         []Prediction
 
 	// FileCount counts the files that were loaded.
 	FileCount int

@@ -85,7 +85,7 @@ func (p *Plan) buildDevices() {
 func (p *Plan) ListRouters(device *Device) (routers []NodeID) {
 	pickRouter := func(region int) NodeID {
 		sites := p.regionSites[region%len(p.regionSites)]
-		return p.Nodes[sites[int(device.Identity)%len(sites)]].Routers[0]
+		return p.Nodes[sites[int(device.Identity)/len(p.regionSites)%len(sites)]].Routers[0]
 	}
 	if device.Kind == Reader {
 		for region := range p.regionSites {
@@ -97,8 +97,12 @@ func (p *Plan) ListRouters(device *Device) (routers []NodeID) {
 	first := int(device.Identity) % len(site.Routers)
 	routers = slices.Concat(site.Routers[first:], site.Routers[:first])
 	// A canary stays in its router's region, because controllers prefer a near terminator.
-	if p.Scenario.Topology.RemoteFallback && device.Kind != Canary && len(p.regionSites) > 1 {
-		routers = append(routers, pickRouter(site.Region+1))
+	if p.Scenario.Topology.RemoteFallback && device.Kind != Canary {
+		// The order depends on the device, as it does when the SDK chooses among fallbacks.
+		otherCount := len(p.regionSites) - 1
+		for index := range otherCount {
+			routers = append(routers, pickRouter(site.Region+1+(int(device.Identity)+index)%otherCount))
+		}
 	}
 	return routers
 }

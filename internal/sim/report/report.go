@@ -132,6 +132,11 @@ func (r *Report) findFailures() {
 			r.Failures = append(r.Failures, "required check "+name+" did not run")
 		}
 	}
+	for _, prediction := range r.analysis.Predictions {
+		if prediction.Predicted != prediction.Expected {
+			r.Failures = append(r.Failures, fmt.Sprintf("the prediction for the outage at %s is %s, expected %s", prediction.At, prediction.Predicted, prediction.Expected))
+		}
+	}
 	for _, incident := range r.analysis.Incidents {
 		r.Failures = append(r.Failures, fmt.Sprintf("at %s: %s", incident.At.Round(time.Millisecond), incident.Description))
 	}

@@ -170,8 +170,10 @@ func (r *Report) compareDataCenterLoss(c *comparison) {
 			}
 		}
 	}
-	gap := newDistribution(gaps)
-	c.add(r.RepairGap.LostStreamCount == 0 && (gap.Count == 0 || isWithin(gap.P99Ms, 600)), "%d streams lost, gap p99 %s over %d", r.RepairGap.LostStreamCount, formatFigure(gap.P99Ms), gap.Count)
+	c.add(r.RepairGap.LostStreamCount == 0, "%d streams lost", r.RepairGap.LostStreamCount)
+	if gap := newDistribution(gaps); gap.Count > 0 {
+		c.add(isWithin(gap.P99Ms, 600), "gap p99 %s over %d streams", formatFigure(gap.P99Ms), gap.Count)
+	}
 }
 
 func (r *Report) compareThroughput(c *comparison) {

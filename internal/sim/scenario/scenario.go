@@ -48,7 +48,7 @@ type Topology struct {
 	LeaderRegion   string       `yaml:"leader_region"`
 	Routers        RouterCounts `yaml:"routers"`
 	RoutersPerSite int          `yaml:"routers_per_site"`
-	// RemoteFallback gives each device a last-choice access router in the next region.
+	// RemoteFallback gives each device a last-choice access router in each other region.
 	RemoteFallback bool    `yaml:"remote_fallback"`
 	Uplinks        Uplinks `yaml:"uplinks"`
 	// DeviceRoundTrip is added between a device and any other node.

@@ -116,6 +116,8 @@ type Admin struct {
 	Bursts               []Burst `yaml:"bursts"`
 	// ChangeRate counts writes that also change an identity, a service or a policy that the traffic uses, and leave access as it is.
 	ChangeRate float64 `yaml:"change_rate"`
+	// PredictsLosses asks the cluster what each outage of routers will do, and fails the run if the ground truth differs.
+	PredictsLosses bool `yaml:"predicts_losses"`
 }
 
 // Burst adds Writes writes, spread evenly from At over the duration Over.

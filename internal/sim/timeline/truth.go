@@ -105,6 +105,11 @@ func (t *Truth) CanReachController(site plan.NodeID, routers []plan.NodeID, from
 	})
 }
 
+// CanReachTransit reports whether router runs, and is or can reach a running transit router, at the given time.
+func (t *Truth) CanReachTransit(router plan.NodeID, at time.Duration) bool {
+	return t.holdsThroughout(at, at, func(s *state) bool { return !s.down[router] && len(s.components[router]) > 0 })
+}
+
 // IsRunning reports whether node is in no outage at the given time.
 func (t *Truth) IsRunning(node plan.NodeID, at time.Duration) bool {
 	return t.IsRunningThroughout(node, at, at)
