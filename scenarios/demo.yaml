@@ -1,7 +1,8 @@
 version: 1
 name: demo
 description: >-
-  A small region fire. Three of five controllers die while devices keep connecting.
+  A small fire in a data center. Three of five controllers die, with their region's
+  transit routers and hosts, while its warehouses keep connecting.
 duration: 40s
 
 topology:
@@ -16,14 +17,14 @@ topology:
     - {between: [central, west], time: 40ms}
     - {between: [east, west], time: 70ms}
   routers: {access: 12, hosting: 12, transit: 12}
-  routers_per_site: 1
+  uplinks: auto
 
 population:
   identities: 600
   site_skew: 0.6
   groups: [{name: stations, share: 0.8}, {name: handhelds, share: 0.2}]
   hosts: 24
-  services: [{name: app, count: 48}]
+  services: [{name: app, count: 48, hosts_per_service: 3}]
   policies: {count: 12, common_services: 8}
 
 traffic:
@@ -39,8 +40,8 @@ traffic:
 faults:
   - at: 6s
     action: power_off
-    target: {role: controller, regions: [east]}
-    narration: Fire in the east. Three of five controllers go silent, so writes stop. Connects must not.
+    target: {role: data_center, regions: [east]}
+    narration: Fire in the east's data center. Its routers, hosts and three of five controllers go silent, so writes stop. Connects must not.
   - at: 6s
     action: reauthenticate
     target: {share: 0.6}
@@ -69,4 +70,5 @@ windows:
   - {name: one_survivor, from: 22s, until: 30s}
   - {name: after_return, from: 30s, until: 40s}
 
+keeps_endpoints: true
 require: [P1, P2, P3, P5, F1, F2, F3]
