@@ -4,6 +4,12 @@ set -e
 # The argument is "remove" (deb) or 0 (rpm) unless this is an upgrade.
 if [ -d /run/systemd/system ] && { [ "$1" = remove ] || [ "$1" = 0 ]; }; then
 	systemctl disable --now holdfast-controller.service holdfast-router.service holdfast-tunnel.service
+	(
+		if [ -f /etc/holdfast/tunnel.env ]; then
+			HOLDFAST_INTERFACE=$(sed -n 's/^HOLDFAST_INTERFACE=//p' /etc/holdfast/tunnel.env | tr -d "\"'")
+		fi
+		holdfast tunnel --remove --interface "${HOLDFAST_INTERFACE:-holdfast0}"
+	) || true
 	systemctl stop 'holdfast-tunnel@*.service'
 	systemctl disable holdfast-tunnel@.service
 	systemctl stop 'holdfast-oidc-sync@*.timer'

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http/httptrace"
 	"net/netip"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
+	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/intercept"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
@@ -22,6 +25,18 @@ type excludingNetwork struct{ netdial.Dialer }
 
 // Listen is never called by a client.
 func (*excludingNetwork) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
+
+// traceRequests returns a context whose HTTP requests are excluded too.
+func (n *excludingNetwork) traceRequests(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(lookup httptrace.DNSStartInfo) { n.BeforeLookup(lookup.Host) },
+		ConnectStart: func(_, resolved string) {
+			if remote, err := netip.ParseAddrPort(resolved); err == nil {
+				n.BeforeConnect(remote.Addr())
+			}
+		},
+	})
+}
 
 func (a *application) newTunnelCommand() *cobra.Command {
 	var (
@@ -38,29 +53,24 @@ func (a *application) newTunnelCommand() *cobra.Command {
 	flags.TextVar(&options.DNSListen, "dns-listen", netip.AddrPort{}, "serve DNS at `IP:PORT` and leave the system's resolver settings alone")
 	flags.TextVar(&options.Range, "range", intercept.DefaultRange, "unused IPv4 `SUBNET` from which names get addresses")
 	shouldRestore := flags.Bool("restore-dns", false, "only remove what a killed tunnel left in resolv.conf, and exit")
-	command.MarkFlagsMutuallyExclusive("restore-dns", "dns-listen")
+	shouldRemove := flags.Bool("remove", false, "only unblock the addresses that a stopped tunnel covered, and exit")
+	command.MarkFlagsMutuallyExclusive("restore-dns", "remove", "dns-listen")
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, _ []string) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return opened.Serve(ctx, newDialFunc(overlay)) })
-		group.Go(func() error {
-			return watchTable(ctx, overlay, options.Logger, func(table *address.Table) {
-				opened.SetTable(table)
-				options.Logger.Info("intercepting", "interface", options.Interface, "service_count", table.CountServices())
-			})
-		})
-		return group.Wait()
-	}, sdk.WithNetwork(&network))
+		return serveTunnel(ctx, opened, overlay, options)
+	}, sdk.WithNetwork(&network)).prepareProviderCall = network.traceRequests
 
 	runWithOverlay := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := options.Check(); err != nil {
 			return asUsageError(err)
 		}
-		if flags.Changed("dns-listen") && !options.DNSListen.IsValid() {
+		switch {
+		case flags.Changed("dns-listen") && !options.DNSListen.IsValid():
 			return newUsageError("--dns-listen is empty")
-		}
-		if *shouldRestore {
+		case *shouldRestore:
 			return intercept.RestoreResolver(options.Interface)
+		case *shouldRemove:
+			return intercept.Remove(options.Interface)
 		}
 		if err := a.requireIdentity(); err != nil {
 			return err
@@ -69,16 +79,75 @@ func (a *application) newTunnelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if options.ExcludedHosts, err = a.listOwnHosts(); err != nil {
+			return err
+		}
 		options.RestoreCommand = []string{executable, "tunnel", "--restore-dns", "--interface=" + options.Interface}
-		options.NamesFile = a.identityFile + ".names"
+		options.NamesFile, options.ServicesFile = a.identityFile+".names", a.identityFile+".services"
 		resources.Reserve()
 		options.Logger = a.newQueuedLogger()
 		if opened, err = intercept.Open(options); err != nil {
 			return err
 		}
-		network.BeforeLookup = opened.ExcludeName
-		network.BeforeConnect = opened.ExcludeAddress
-		return errors.Join(runWithOverlay(command, arguments), opened.Close())
+		network.BeforeLookup = func(host string) { opened.ExcludeHosts([]string{host}) }
+		network.BeforeConnect = func(ip netip.Addr) { opened.ExcludeAddresses(ip) }
+		err = errors.Join(runWithOverlay(command, arguments), opened.Close())
+		options.Logger.Info("covered addresses stay blocked until the next start", "to_unblock", "holdfast tunnel --remove --interface "+options.Interface)
+		return err
 	}
 	return command
+}
+
+// listOwnHosts returns the identity's controllers, routers and OIDC provider, which other commands on this machine use too.
+func (a *application) listOwnHosts() ([]string, error) {
+	credentials, err := pki.LoadCredentials(a.identityFile)
+	if err != nil {
+		return nil, err
+	}
+	hosts := login.ListProviderHosts(a.identityFile)
+	addresses := append([]string{a.controller}, credentials.Controllers...)
+	for _, router := range credentials.Routers {
+		addresses = append(addresses, router.Address)
+	}
+	for _, hostPort := range addresses {
+		if host, _, err := net.SplitHostPort(hostPort); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts, nil
+}
+
+func serveTunnel(ctx context.Context, opened *intercept.Tunnel, overlay *sdk.Client, options intercept.Options) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// systemd-resolved answers for an uncovered name by itself, so the tunnel would not learn of a covered address.
+	resolveOwnHosts := sync.OnceFunc(func() {
+		for _, host := range options.ExcludedHosts {
+			addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+			opened.ExcludeAddresses(addresses...)
+		}
+	})
+	ready := make(chan struct{})
+	group.Go(func() error { return opened.Serve(ctx, newDialFunc(overlay), func() { close(ready) }) })
+	select {
+	case <-ready:
+		notifyServiceManager()
+	case <-ctx.Done():
+		return group.Wait()
+	}
+	group.Go(func() error {
+		return watchServices(ctx, overlay, options.Logger, func(services []intercept.Service) {
+			opened.SetServices(services)
+			options.Logger.Info("intercepting", "interface", options.Interface, "service_count", len(services))
+			go resolveOwnHosts()
+		})
+	})
+	return group.Wait()
+}
+
+// notifyServiceManager lets systemd go on to start the network. See sd_notify(3).
+func notifyServiceManager() {
+	if conn, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET")); err == nil {
+		_, _ = conn.Write([]byte("READY=1"))
+		conn.Close()
+	}
 }

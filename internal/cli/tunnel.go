@@ -17,12 +17,14 @@ const shutdownTimeout = time.Second
 // overlayFlags are the flags of the commands that attach to a router.
 type overlayFlags struct {
 	routers []string
+	// prepareProviderCall, if set, derives the context of each call that may reach the OIDC provider.
+	prepareProviderCall func(context.Context) context.Context
 }
 
 type overlayRunFunc func(ctx context.Context, overlay *sdk.Client, arguments []string) error
 
 // setOverlayRun adds the overlay flags to command, and makes it call run with an SDK client.
-func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, extraOptions ...sdk.Option) {
+func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, extraOptions ...sdk.Option) *overlayFlags {
 	var flags overlayFlags
 	command.Flags().StringArrayVar(&flags.routers, "router", nil, "use only the router with this `NAME` (repeatable, in order of preference)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -35,7 +37,12 @@ func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, 
 			return err
 		}
 		defer closeSource()
-		options = append(options, sdk.WithIDTokenSource(source))
+		options = append(options, sdk.WithIDTokenSource(func(ctx context.Context) (string, error) {
+			if flags.prepareProviderCall != nil {
+				ctx = flags.prepareProviderCall(ctx)
+			}
+			return source(ctx)
+		}))
 		overlay, err := sdk.Open(command.Context(), a.identityFile, append(options, extraOptions...)...)
 		if err != nil {
 			return err
@@ -46,6 +53,7 @@ func (a *application) setOverlayRun(command *cobra.Command, run overlayRunFunc, 
 		_ = overlay.Shutdown(ctx)
 		return ignoreInterrupt(command.Context(), err)
 	}
+	return &flags
 }
 
 func checkAddress(flagName, address string) error {

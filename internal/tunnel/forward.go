@@ -40,12 +40,7 @@ func Forward(ctx context.Context, listener net.Listener, service string, dial Di
 	})
 }
 
-// PipeUntilCanceled is relay.Pipe that aborts both connections when ctx ends.
-func PipeUntilCanceled(ctx context.Context, incoming, outgoing net.Conn, logger *slog.Logger) {
-	PipeWithActivity(ctx, incoming, outgoing, nil, logger)
-}
-
-// PipeWithActivity is PipeUntilCanceled that calls touch whenever data passes.
+// PipeWithActivity is relay.Pipe that aborts both connections when ctx ends. It calls touch whenever data passes.
 func PipeWithActivity(ctx context.Context, incoming, outgoing net.Conn, touch func(), logger *slog.Logger) {
 	client := incoming.RemoteAddr()
 	defer context.AfterFunc(ctx, func() {

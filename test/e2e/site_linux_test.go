@@ -142,6 +142,8 @@ func (s *site) startTunnel(logName string, flags ...string) *process {
 	return tunnel
 }
 
+func (s *site) removeTunnel() { s.laptop.require(binaryPath + " tunnel --remove") }
+
 func (s *site) startSiteHost(flags ...string) *process {
 	s.t.Helper()
 	host := s.warehouse.start("host", append([]string{binaryPath, "host", "--identity", s.resolveIdentity("server"), "--service", "lan", "--forward"}, flags...)...)
@@ -149,9 +151,9 @@ func (s *site) startSiteHost(flags ...string) *process {
 	return host
 }
 
-// describeNetwork returns the laptop's interfaces, routes, rules and resolver settings.
+// describeNetwork returns the laptop's interfaces, routes, rules, firewall and resolver settings.
 func (s *site) describeNetwork() string {
-	return s.laptop.require("ip -brief -4 address; ip -4 route show table all; ip rule; cat /etc/resolv.conf")
+	return s.laptop.require("ip -brief -4 address; ip -4 route show table all; ip rule; ip -6 rule; ! command -v nft || nft list ruleset; cat /etc/resolv.conf")
 }
 
 func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
@@ -190,7 +192,11 @@ func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
 	waitUntil(t, convergenceTimeout, "names resolve after resolv.conf was rewritten", func() error { return s.laptop.checkOutput("getent hosts new.example", "198.1") })
 	cachedAddress := strings.Fields(s.laptop.require("getent hosts new.example"))[0]
 	tunnel.kill()
-	waitUntil(t, convergenceTimeout, "the killed tunnel has left nothing", func() error {
+	waitUntil(t, convergenceTimeout, "the killed tunnel has left resolv.conf as it was", func() error {
+		return checkCondition(s.laptop.require("cat /etc/resolv.conf") == laptopResolvConf, "resolv.conf differs")
+	})
+	s.removeTunnel()
+	waitUntil(t, convergenceTimeout, "the removed tunnel has left nothing", func() error {
 		actual := s.describeNetwork()
 		return checkCondition(actual == original, "network = %s\nexpected %s", actual, original)
 	})
@@ -200,6 +206,7 @@ func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
 	requireNoError(t, s.laptop.checkOutput("getent hosts new.example", "192.0.2.80"))
 	tunnel.stop()
 	s.startTunnel("stopped").stop()
+	s.removeTunnel()
 	if actual := s.describeNetwork(); actual != original {
 		t.Errorf("network = %s\nexpected %s", actual, original)
 	}

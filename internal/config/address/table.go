@@ -186,6 +186,3 @@ func (t *Table) ListDomains() []string {
 	slices.Sort(domains)
 	return slices.Compact(domains)
 }
-
-// CountServices returns the number of services.
-func (t *Table) CountServices() int { return len(t.byName) }

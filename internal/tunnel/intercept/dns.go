@@ -2,12 +2,13 @@ package intercept
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
-	"time"
+	"sync"
 
 	"github.com/miekg/dns"
 
@@ -16,193 +17,179 @@ import (
 
 const (
 	dnsPort = 53
-	// answerTTLSeconds bounds how long a cache hides a policy change.
-	answerTTLSeconds = 5
-	// nextServerDelay is how long a name server is the newest one asked.
-	nextServerDelay = 300 * time.Millisecond
-	// forwardTimeout is below the 5 s after which a stub resolver asks again.
-	forwardTimeout = 4 * time.Second
-	// maxForwardedQueries bounds the queries that await a name server. Further ones fail at once.
+	// maxForwardedQueries bounds the queries that await a name server, and maxDNSConnections the clients' TCP connections.
 	maxForwardedQueries = 1024
+	maxDNSConnections   = 256
 )
 
+// redirect says where the tunnel takes the queries that are addressed to a name server.
+// It answers for covered names, and forwards the others to that server alone, so a server that asks another causes no loop.
+type redirect struct {
+	server netip.AddrPort
+	// localTarget serves this machine. forwardedTarget, if valid, serves packets that it forwards.
+	localTarget, forwardedTarget netip.AddrPort
+}
+
+// dnsService is the tunnel's DNS servers. ListenFor and Close must not be called concurrently.
+type dnsService struct {
+	tunnel               *Tunnel
+	stack                *packetStack
+	queries, connections *taskTable
+	// listeners holds the sockets for each redirect, and for the zero value those of the tunnel's own addresses.
+	listeners map[redirect][]io.Closer
+}
+
 // startDNS serves DNS over UDP and TCP, inside the device and at options.DNSListen.
-func (t *Tunnel) startDNS(stack *packetStack) (stop func(), err error) {
-	packetConn, listener, err := stack.Listen(netip.AddrPortFrom(t.options.getDNSAddress(), dnsPort))
-	if err != nil {
+func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
+	s := &dnsService{
+		tunnel: t, stack: stack, queries: newTaskTable(maxForwardedQueries), connections: newTaskTable(maxDNSConnections),
+		listeners: map[redirect][]io.Closer{},
+	}
+	if err := stack.AddAddress(t.options.getDNSAddress()); err != nil {
 		return nil, err
 	}
-	servers := []*dns.Server{{PacketConn: packetConn}, {Listener: listener}}
-	if t.options.DNSListen.IsValid() {
-		servers = append(servers, &dns.Server{Net: address.UDP}, &dns.Server{Net: address.TCP})
-	}
-	var started []*dns.Server
-	stop = func() {
-		// An expired context makes Shutdown close the sockets without waiting for forwarded queries.
-		ctx, cancel := context.WithCancel(context.Background())
-		cancel()
-		for _, server := range started {
-			_ = server.ShutdownContext(ctx)
+	inside := netip.AddrPortFrom(t.options.getDNSAddress(), dnsPort)
+	err := errors.Join(s.servePackets(stack.ListenUDP(inside)), s.serveStreams(stack.ListenTCP(inside)))
+	if listen := t.options.DNSListen; err == nil && listen.IsValid() {
+		if err = s.servePackets(net.ListenPacket(address.UDP, listen.String())); err == nil {
+			err = s.serveStreams(net.Listen(address.TCP, listen.String()))
 		}
 	}
-	handler := &dnsHandler{tunnel: t, forwardSlots: make(chan struct{}, maxForwardedQueries)}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("serve DNS: %w", err)
+	}
+	return s, nil
+}
+
+func (s *dnsService) servePackets(socket net.PacketConn, listenError error) error {
+	if listenError == nil {
+		s.serve(redirect{}, socket, &dns.Server{PacketConn: socket})
+	}
+	return listenError
+}
+
+func (s *dnsService) serveStreams(listener net.Listener, listenError error) error {
+	if listenError == nil {
+		s.serve(redirect{}, listener, &dns.Server{Listener: boundedListener{listener, s.connections}})
+	}
+	return listenError
+}
+
+// serve runs server until socket is closed.
+func (s *dnsService) serve(key redirect, socket io.Closer, server *dns.Server) {
+	s.listeners[key] = append(s.listeners[key], socket)
+	server.UDPSize = dns.DefaultMsgSize
+	server.Handler = dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) { s.handleQuery(writer, query, key.server) })
+	// The default refuses dynamic updates and queries with further records, which are the name server's to judge.
+	server.MsgAcceptFunc = func(header dns.Header) dns.MsgAcceptAction {
+		if action := dns.DefaultMsgAcceptFunc(header); action == dns.MsgIgnore {
+			return action
+		}
+		return dns.MsgAccept
+	}
+	go func() { _ = server.ActivateAndServe() }()
+}
+
+// ListenFor is resolverSettings.listenFor.
+func (s *dnsService) ListenFor(servers []netip.AddrPort) ([]redirect, error) {
+	existing := map[netip.AddrPort]redirect{}
+	for key := range s.listeners {
+		if slices.Contains(servers, key.server) {
+			existing[key.server] = key
+		} else if key.server.IsValid() {
+			s.closeListeners(key)
+		}
+	}
+	var redirects []redirect
 	for _, server := range servers {
-		result := make(chan error, 2)
-		server.Addr = t.options.DNSListen.String()
-		server.Handler = handler
-		server.UDPSize = dns.DefaultMsgSize
-		server.NotifyStartedFunc = func() { result <- nil }
-		serve := server.ActivateAndServe
-		if server.Net != "" {
-			serve = server.ListenAndServe
+		if _, found := existing[server]; !found {
+			key, err := s.startRedirect(server)
+			if err != nil {
+				return nil, fmt.Errorf("listen for the queries to server=%s: %w", server, err)
+			}
+			existing[server] = key
 		}
-		go func() { result <- serve() }()
-		if err := <-result; err != nil {
-			stop()
-			return nil, fmt.Errorf("serve DNS: %w", err)
-		}
-		started = append(started, server)
+		redirects = append(redirects, existing[server])
 	}
-	return stop, nil
+	return redirects, nil
 }
 
-type dnsHandler struct {
-	tunnel       *Tunnel
-	forwardSlots chan struct{}
-}
-
-// ServeDNS implements dns.Handler.
-func (h *dnsHandler) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
-	network := writer.LocalAddr().Network()
-	reply := new(dns.Msg).SetRcode(query, dns.RcodeFormatError)
-	if len(query.Question) == 1 {
-		if reply = h.answerLocally(query); reply == nil {
-			reply = h.forward(network, query)
+func (s *dnsService) startRedirect(server netip.AddrPort) (redirect, error) {
+	loopback := netip.IPv6Loopback()
+	if server.Addr().Is4() {
+		loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	local, err := net.ListenUDP(address.UDP, net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0)))
+	if err != nil {
+		return redirect{}, err
+	}
+	key := redirect{server: server, localTarget: toClientAddress(local.LocalAddr())}
+	if server.Addr().Is4() && !server.Addr().IsLoopback() {
+		inside, err := s.stack.ListenUDP(netip.AddrPortFrom(s.tunnel.options.getDNSAddress(), 0))
+		if err != nil {
+			local.Close()
+			return redirect{}, err
 		}
+		key.forwardedTarget = toClientAddress(inside.LocalAddr())
+		s.serve(key, inside, &dns.Server{PacketConn: inside})
+	}
+	s.serve(key, local, &dns.Server{PacketConn: local})
+	return key, nil
+}
+
+func (s *dnsService) closeListeners(key redirect) {
+	for _, socket := range s.listeners[key] {
+		socket.Close()
+	}
+	delete(s.listeners, key)
+}
+
+func (s *dnsService) Close() {
+	for key := range s.listeners {
+		s.closeListeners(key)
+	}
+}
+
+// handleQuery forwards to server if that is valid, and otherwise to the system's name servers.
+// A reply that concerns no covered name passes unchanged, and silence stays silence.
+func (s *dnsService) handleQuery(writer dns.ResponseWriter, query *dns.Msg, server netip.AddrPort) {
+	network, client := writer.LocalAddr().Network(), toClientAddress(writer.RemoteAddr()).Addr()
+	reply := s.tunnel.answerLocally(client, query)
+	if reply == nil {
+		servers := []netip.AddrPort{server}
+		if !server.IsValid() {
+			servers = slices.DeleteFunc(slices.Clone(*s.tunnel.nameServers.Load()), s.isOwnAddress)
+		}
+		pending := s.queries.Start(s.stack.ctx, client)
+		encoded := forwardQuery(pending.ctx, network, servers, query)
+		pending.Finish()
+		if encoded == nil {
+			return
+		}
+		if reply = s.tunnel.rewriteReply(client, query, encoded); reply == nil {
+			_, _ = writer.Write(encoded)
+			return
+		}
+	}
+	if network == address.UDP {
+		reply.Truncate(getUDPSize(query))
 	}
 	reply.Compress = true
-	if network == address.UDP {
-		size := dns.MinMsgSize
-		if extension := query.IsEdns0(); extension != nil {
-			size = int(extension.UDPSize())
-		}
-		reply.Truncate(size)
-	}
 	_ = writer.WriteMsg(reply)
 }
 
-// answerLocally returns nil for a name that is not the tunnel's.
-func (h *dnsHandler) answerLocally(query *dns.Msg) *dns.Msg {
-	question := query.Question[0]
-	name := address.FoldName(unescapeName(question.Name))
-	header := dns.RR_Header{Name: question.Name, Rrtype: question.Qtype, Class: dns.ClassINET, Ttl: answerTTLSeconds}
-	reply := new(dns.Msg).SetReply(query)
-	reply.Authoritative = true
-	reply.RecursionAvailable = true
-	if query.IsEdns0() != nil {
-		reply.SetEdns0(dns.DefaultMsgSize, false)
+func getUDPSize(query *dns.Msg) int {
+	if extension := query.IsEdns0(); extension != nil {
+		return int(extension.UDPSize())
 	}
-
-	table := h.tunnel.table.Load()
-	_, isExcluded := h.tunnel.excludedNames.Load(name)
-	isInZone := strings.HasSuffix("."+name, "."+address.Zone)
-	switch reversed := parseReverseName(name); {
-	case table != nil && !isExcluded && table.HasHost(address.Host{Name: name}):
-		// The name has no record of another type. In particular an AAAA record would bypass the tunnel.
-		if question.Qtype == dns.TypeA {
-			reply.Answer = []dns.RR{&dns.A{Hdr: header, A: h.tunnel.names.AssignAddress(name).AsSlice()}}
-		}
-	case isInZone && table == nil:
-		reply.Rcode = dns.RcodeServerFailure
-	case isInZone:
-		reply.Rcode = dns.RcodeNameError
-	case h.tunnel.options.Range.Contains(reversed):
-		if target := h.tunnel.names.FindName(reversed); target == "" {
-			reply.Rcode = dns.RcodeNameError
-		} else if question.Qtype == dns.TypePTR {
-			reply.Answer = []dns.RR{&dns.PTR{Hdr: header, Ptr: dns.Fqdn(target)}}
-		}
-	default:
-		return nil
-	}
-	return reply
-}
-
-// unescapeName removes the backslashes that the zone file syntax puts before @ and ', which a service's name may hold.
-func unescapeName(name string) string { return nameUnescaper.Replace(name) }
-
-var nameUnescaper = strings.NewReplacer(`\@`, "@", `\'`, "'")
-
-// parseReverseName returns an invalid address unless name is one in in-addr.arpa.
-func parseReverseName(name string) netip.Addr {
-	reversed, isReverse := strings.CutSuffix(name, ".in-addr.arpa")
-	if !isReverse {
-		return netip.Addr{}
-	}
-	octets := strings.Split(reversed, ".")
-	slices.Reverse(octets)
-	ip, _ := netip.ParseAddr(strings.Join(octets, "."))
-	return ip
-}
-
-// forward asks the system's name servers in order, each without waiting long for the one before, and returns the first answer.
-func (h *dnsHandler) forward(network string, query *dns.Msg) *dns.Msg {
-	failure := new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
-	select {
-	case h.forwardSlots <- struct{}{}:
-		defer func() { <-h.forwardSlots }()
-	default:
-		return failure
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
-	defer cancel()
-	servers := slices.DeleteFunc(slices.Clone(*h.tunnel.nameServers.Load()), h.isOwnAddress)
-	replies := make(chan *dns.Msg, len(servers))
-	for pendingCount := 0; pendingCount > 0 || len(servers) > 0; {
-		var nextServer <-chan time.Time
-		if len(servers) > 0 {
-			server, message := servers[0], query.Copy()
-			go func() { replies <- exchangeQuery(ctx, network, server, message) }()
-			servers = servers[1:]
-			pendingCount++
-			nextServer = time.After(nextServerDelay)
-		}
-		select {
-		case <-nextServer:
-		case reply := <-replies:
-			pendingCount--
-			if reply == nil {
-				continue
-			}
-			if reply.Rcode != dns.RcodeServerFailure && reply.Rcode != dns.RcodeRefused {
-				return reply
-			}
-			failure = reply
-		}
-	}
-	return failure
-}
-
-// exchangeQuery returns nil if server gives no reply before ctx ends.
-func exchangeQuery(ctx context.Context, network string, server netip.AddrPort, query *dns.Msg) *dns.Msg {
-	client := &dns.Client{Net: network, Timeout: forwardTimeout}
-	conn, err := client.DialContext(ctx, server.String())
-	if err != nil {
-		return nil
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	reply, _, err := client.ExchangeWithConnContext(ctx, query, conn)
-	if err != nil {
-		return nil
-	}
-	return reply
+	return dns.MinMsgSize
 }
 
 // isOwnAddress reports whether a query to server would come back, as when resolv.conf names options.DNSListen.
-func (h *dnsHandler) isOwnAddress(server netip.AddrPort) bool {
-	listen := h.tunnel.options.DNSListen
-	if server == listen || server.Addr() == h.tunnel.options.getDNSAddress() {
+func (s *dnsService) isOwnAddress(server netip.AddrPort) bool {
+	listen := s.tunnel.options.DNSListen
+	if server == listen || server.Addr() == s.tunnel.options.getDNSAddress() {
 		return true
 	}
 	if !listen.Addr().IsUnspecified() || server.Port() != listen.Port() {
@@ -210,6 +197,43 @@ func (h *dnsHandler) isOwnAddress(server netip.AddrPort) bool {
 	}
 	local, _ := net.InterfaceAddrs()
 	return server.Addr().IsLoopback() || slices.ContainsFunc(local, func(candidate net.Addr) bool {
-		return strings.HasPrefix(candidate.String(), server.Addr().String()+"/")
+		subnet, _ := netip.ParsePrefix(candidate.String())
+		return subnet.Addr() == server.Addr()
 	})
+}
+
+// toClientAddress returns the zero value for a connection that has lost its address.
+func toClientAddress(socketAddress net.Addr) netip.AddrPort {
+	converter, ok := socketAddress.(interface{ AddrPort() netip.AddrPort })
+	if !ok {
+		return netip.AddrPort{}
+	}
+	converted := converter.AddrPort()
+	return netip.AddrPortFrom(converted.Addr().Unmap(), converted.Port())
+}
+
+// boundedListener closes the connections that its table displaces.
+type boundedListener struct {
+	net.Listener
+	connections *taskTable
+}
+
+func (l boundedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	accepted := l.connections.Start(context.Background(), toClientAddress(conn.RemoteAddr()).Addr())
+	context.AfterFunc(accepted.ctx, func() { conn.Close() })
+	return &boundedConn{conn, sync.OnceFunc(accepted.Finish)}, nil
+}
+
+type boundedConn struct {
+	net.Conn
+	finish func()
+}
+
+func (c *boundedConn) Close() error {
+	defer c.finish()
+	return c.Conn.Close()
 }

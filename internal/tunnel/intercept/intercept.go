@@ -6,14 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
@@ -25,12 +29,17 @@ const (
 	// deviceMTU is large because packets never leave the machine, and their cost is mostly per packet.
 	// A device behind a gateway still gets segments of the size that it advertises.
 	deviceMTU = 65000
-	// reconcileInterval separates the checks of the system's subnets and resolver settings, which DHCP may change.
-	reconcileInterval = time.Second
+	// minReconcileInterval bounds the work that a burst of changes to the system causes.
+	minReconcileInterval = 100 * time.Millisecond
+	// maxReconcileInterval bounds the life of a change that the system does not report.
+	maxReconcileInterval = 5 * time.Second
 )
 
 // DefaultRange is reserved for benchmarks by RFC 2544, so it occurs neither on the Internet nor on most LANs.
 var DefaultRange = netip.MustParsePrefix("198.18.0.0/15")
+
+// deviceIPv6Address is the source of connections to services' IPv6 addresses.
+var deviceIPv6Address = netip.MustParseAddr("fd68:6f6c:6466::1")
 
 // Options configures a Tunnel.
 type Options struct {
@@ -41,6 +50,10 @@ type Options struct {
 	DNSListen netip.AddrPort
 	// NamesFile keeps each name's address across restarts.
 	NamesFile string
+	// ServicesFile keeps what is covered across restarts, for a start at which no router answers.
+	ServicesFile string
+	// ExcludedHosts is the argument of a first call of ExcludeHosts.
+	ExcludedHosts []string
 	// RestoreCommand is a command line that calls RestoreResolver.
 	RestoreCommand []string
 	Logger         *slog.Logger
@@ -71,16 +84,27 @@ func (o Options) getDNSAddress() netip.Addr { return o.getDeviceAddress().Next()
 
 // system is the operating system's side of a Tunnel. Its methods are not called concurrently.
 type system interface {
-	// SetRoutes makes prefixes the routes to the device. They vanish with it.
+	// SetRoutes routes sorted, disjoint prefixes to the device. They stay blocked once it has gone.
 	SetRoutes(prefixes []netip.Prefix) error
+	// ListRoutes returns the prefixes of the last SetRoutes, which an earlier process may have called.
+	ListRoutes() ([]netip.Prefix, error)
 	// ListLocalSubnets returns the addresses of the other interfaces, each with its prefix length.
 	ListLocalSubnets() ([]netip.Prefix, error)
-	// SetDomains sends the queries for at least these domains to the tunnel.
-	SetDomains(domains []string) error
-	// ListNameServers returns the servers that resolved names before the tunnel.
-	ListNameServers() []netip.AddrPort
-	// Close undoes SetDomains.
+	// SetResolver sends the queries for at least the covered names to the tunnel.
+	SetResolver(settings resolverSettings) error
+	// ListNameServers returns the servers to forward queries to, and the others that the system uses.
+	ListNameServers() (forwarders, others []netip.AddrPort)
+	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
+	WatchChanges() <-chan struct{}
+	// Close undoes SetResolver.
 	Close() error
+}
+
+type resolverSettings struct {
+	domains            []string
+	hasSingleLabelName bool
+	// listenFor returns where to redirect the queries for each of servers. It ends the results of earlier calls for other servers.
+	listenFor func(servers []netip.AddrPort) ([]redirect, error)
 }
 
 // Tunnel intercepts the services of its current table. It is safe for concurrent use.
@@ -88,29 +112,30 @@ type Tunnel struct {
 	options Options
 	device  device
 	names   *nameTable
-	// table is nil before the first SetTable.
+	// table is nil until there are saved or current services.
 	table atomic.Pointer[address.Table]
-	// nameServers holds the last result of system.ListNameServers.
+	// nameServers holds the last forwarders of system.ListNameServers.
 	nameServers atomic.Pointer[[]netip.AddrPort]
 	// excludedNames is the set of folded host names that always resolve as before.
 	excludedNames sync.Map
+	// rangeWarning limits the warnings about unassigned addresses of options.Range.
+	rangeWarning rate.Sometimes
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// system is nil after Close.
 	system system
-	// isServing is set once the DNS server runs, so that queries may be sent to it.
-	isServing bool
-	// subnets and domains are those of table.
+	// subnets is what to intercept, before exclusions.
 	subnets []netip.Prefix
-	domains []string
+	// resolver has no listenFor until the DNS server runs, so that queries may be sent to it.
+	resolver resolverSettings
 	// excludedAddresses is never routed to the device.
 	excludedAddresses map[netip.Addr]bool
-	// warnings is the set of problems that the last reconcile found, which are not logged again.
-	warnings map[string]bool
+	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
+	routeWarnings, resolverWarnings []string
 }
 
-// Open creates the TUN device. The system's settings change only in Serve.
+// Open creates the TUN device, and routes to it what the last run covered. The resolver settings change only in Serve.
 func Open(options Options) (*Tunnel, error) {
 	if err := options.Check(); err != nil {
 		return nil, err
@@ -125,13 +150,23 @@ func Open(options Options) (*Tunnel, error) {
 func newTunnel(options Options, device device, system system) *Tunnel {
 	t := &Tunnel{
 		options: options, device: device, system: system, excludedAddresses: map[netip.Addr]bool{},
-		domains: []string{address.Zone}, names: loadNameTable(options.Range, options.NamesFile, options.Logger),
+		names: loadNameTable(options.Range, options.NamesFile, options.Logger), rangeWarning: rate.Sometimes{Interval: time.Minute},
+		resolver: resolverSettings{domains: []string{address.Zone}},
 	}
-	t.nameServers.Store(new(system.ListNameServers()))
+	if services, err := loadServices(options.ServicesFile); err == nil {
+		t.adoptServices(services)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		options.Logger.Warn("ignoring the saved services", "path", options.ServicesFile, "error", err)
+	}
+	// The last run's routes spare the routers that other programs are connected to, and need no disk.
+	blocked, _ := system.ListRoutes()
+	t.subnets = preferRoutes(blocked, t.subnets)
+	t.ExcludeHosts(options.ExcludedHosts)
+	t.reconcileRoutes()
 	return t
 }
 
-// Close removes the device, its routes and the resolver settings.
+// Close removes the device and the resolver settings. Covered addresses stay blocked until Remove.
 func (t *Tunnel) Close() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -144,7 +179,8 @@ func (t *Tunnel) Close() error {
 }
 
 // Serve relays packets and answers DNS until ctx ends or the device fails. It then resets open connections and calls Close.
-func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc) error {
+// It calls onReady once the system sends it both.
+func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc, onReady func()) error {
 	defer t.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	stack, err := newPacketStack(ctx, t.device, t.findRoute, dial, t.options.Logger)
@@ -152,105 +188,142 @@ func (t *Tunnel) Serve(ctx context.Context, dial tunnel.DialFunc) error {
 		return err
 	}
 	defer stack.Close()
-	stopDNS, err := t.startDNS(stack)
+	service, err := startDNS(t, stack)
 	if err != nil {
 		return err
 	}
-	defer stopDNS()
+	defer service.Close()
+	// Only the first failure is fatal, because it shows a missing privilege.
+	if err := t.startResolver(service); err != nil {
+		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
+	}
+	onReady()
 	group.Go(stack.ReadPackets)
 	group.Go(func() error {
 		// Resets must reach the programs before the device vanishes.
 		defer t.Close()
 		defer stack.Close()
 		defer stack.WaitForConnections()
-		return t.maintainSystem(ctx)
+		t.maintainSystem(ctx)
+		return nil
 	})
 	return group.Wait()
 }
 
-// maintainSystem fails only if the first attempt does, because that shows a missing privilege.
-func (t *Tunnel) maintainSystem(ctx context.Context) error {
+func (t *Tunnel) startResolver(service *dnsService) error {
 	t.mutex.Lock()
-	t.isServing = true
-	err := t.system.SetDomains(t.domains)
-	t.mutex.Unlock()
-	if err != nil {
-		return fmt.Errorf("change the resolver settings (--dns-listen leaves them alone): %w", err)
-	}
-	for {
-		t.update(func() {})
+	defer t.mutex.Unlock()
+	t.resolver.listenFor = service.ListenFor
+	return t.system.SetResolver(t.resolver)
+}
+
+func (t *Tunnel) maintainSystem(ctx context.Context) {
+	limiter := rate.NewLimiter(rate.Every(minReconcileInterval), 3)
+	for limiter.Wait(ctx) == nil {
+		t.mutex.Lock()
+		changes := t.system.WatchChanges()
+		t.reconcileRoutes()
+		t.reconcileResolver()
+		t.mutex.Unlock()
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-time.After(reconcileInterval):
+		case <-changes:
+		case <-time.After(maxReconcileInterval):
 		}
 	}
 }
 
-// SetTable replaces the intercepted services.
-func (t *Tunnel) SetTable(table *address.Table) {
-	t.update(func() {
-		t.table.Store(table)
-		t.subnets = table.ListSubnets()
-		t.domains = table.ListDomains()
-	})
+// SetServices replaces and saves the intercepted services.
+func (t *Tunnel) SetServices(services []Service) {
+	if err := saveServices(t.options.ServicesFile, services); err != nil {
+		t.options.Logger.Warn("the services are not saved, so after a reboot they are intercepted only once a router answers", "error", err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.adoptServices(services)
+	t.reconcileRoutes()
+	t.reconcileResolver()
 }
 
-// ExcludeName keeps a router's, controller's or proxy's name from being intercepted.
-func (t *Tunnel) ExcludeName(host string) { t.excludedNames.Store(address.FoldName(host), true) }
+func (t *Tunnel) adoptServices(services []Service) {
+	table, names := BuildTable(services, t.options.Logger), listExactNames(services)
+	t.names.Reserve(names)
+	t.table.Store(table)
+	t.subnets = table.ListSubnets()
+	t.resolver.domains = table.ListDomains()
+	t.resolver.hasSingleLabelName = slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(name, ".") })
+}
 
-// ExcludeAddress keeps ip from being intercepted. The routes have changed when it returns.
-func (t *Tunnel) ExcludeAddress(ip netip.Addr) {
-	ip = ip.WithZone("")
+// ExcludeHosts keeps the names or addresses of routers, controllers, an HTTP proxy or an OIDC provider from being intercepted.
+func (t *Tunnel) ExcludeHosts(hosts []string) {
+	var addresses []netip.Addr
+	for _, host := range hosts {
+		if ip, err := netip.ParseAddr(host); err == nil {
+			addresses = append(addresses, ip)
+		} else {
+			t.excludedNames.Store(address.FoldName(host), true)
+		}
+	}
+	t.ExcludeAddresses(addresses...)
+}
+
+// ExcludeAddresses keeps addresses from being intercepted. The routes have changed when it returns.
+func (t *Tunnel) ExcludeAddresses(addresses ...netip.Addr) {
+	if len(addresses) == 0 {
+		return
+	}
 	t.mutex.Lock()
-	isExcluded := t.excludedAddresses[ip]
-	t.mutex.Unlock()
-	if !isExcluded {
-		t.update(func() { t.excludedAddresses[ip] = true })
+	defer t.mutex.Unlock()
+	isChanged := false
+	for _, ip := range addresses {
+		ip = ip.Unmap().WithZone("")
+		isCovered := slices.ContainsFunc(t.subnets, func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
+		isChanged = isChanged || isCovered && !t.excludedAddresses[ip]
+		t.excludedAddresses[ip] = true
+	}
+	if isChanged {
+		t.reconcileRoutes()
 	}
 }
 
-// update calls change under the lock, brings the system up to date, and logs each new problem.
-func (t *Tunnel) update(change func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	change()
+func (t *Tunnel) reconcileRoutes() {
 	if t.system == nil {
 		return
 	}
-	warnings := map[string]bool{}
-	for _, problem := range t.reconcile() {
-		if problem == nil {
-			continue
-		}
-		warnings[problem.Error()] = true
-		if !t.warnings[problem.Error()] {
-			t.options.Logger.Warn("not intercepted", "reason", problem)
-		}
-	}
-	t.warnings = warnings
-}
-
-func (t *Tunnel) reconcile() (problems []error) {
-	nameServers := t.system.ListNameServers()
-	t.nameServers.Store(&nameServers)
-	var excluded []netip.Addr
-	for ip := range t.excludedAddresses {
-		excluded = append(excluded, ip)
-	}
-	for _, server := range nameServers {
+	forwarders, others := t.system.ListNameServers()
+	t.nameServers.Store(&forwarders)
+	excluded := slices.Collect(maps.Keys(t.excludedAddresses))
+	for _, server := range slices.Concat(forwarders, others) {
 		excluded = append(excluded, server.Addr())
 	}
 	localSubnets, err := t.system.ListLocalSubnets()
-	if err != nil {
-		return []error{err}
+	problems := []error{err}
+	if err == nil {
+		var routes []netip.Prefix
+		routes, problems = planRoutes(t.options.Range, t.subnets, localSubnets, excluded)
+		problems = append(problems, t.system.SetRoutes(routes))
 	}
-	routes, problems := planRoutes(t.subnets, localSubnets, excluded)
-	problems = append(problems, t.system.SetRoutes(routes))
-	if t.isServing {
-		problems = append(problems, t.system.SetDomains(t.domains))
+	t.routeWarnings = t.logNewProblems(t.routeWarnings, problems...)
+}
+
+func (t *Tunnel) reconcileResolver() {
+	if t.system != nil && t.resolver.listenFor != nil {
+		t.resolverWarnings = t.logNewProblems(t.resolverWarnings, t.system.SetResolver(t.resolver))
 	}
-	return problems
+}
+
+// logNewProblems logs the problems that are not in previous, and returns all.
+func (t *Tunnel) logNewProblems(previous []string, problems ...error) (current []string) {
+	for _, problem := range problems {
+		if problem == nil {
+			continue
+		}
+		current = append(current, problem.Error())
+		if !slices.Contains(previous, problem.Error()) {
+			t.options.Logger.Warn("not intercepted", "reason", problem)
+		}
+	}
+	return current
 }
 
 // findRoute returns false unless a service covers destination.
@@ -261,7 +334,12 @@ func (t *Tunnel) findRoute(network string, destination netip.AddrPort) (address.
 	}
 	host := address.Host{IP: destination.Addr()}
 	if t.options.Range.Contains(host.IP) {
-		host = address.Host{Name: t.names.FindName(host.IP)}
+		if host = (address.Host{Name: t.names.FindName(host.IP)}); host.IsZero() && destination.Addr() != t.options.getDNSAddress() {
+			t.rangeWarning.Do(func() {
+				t.options.Logger.Warn("refusing an address that this tunnel gave to no name: if the network uses the range too, choose another --range",
+					"address", destination.Addr(), "range", t.options.Range)
+			})
+		}
 	}
 	return table.Lookup(network, address.Destination{Host: host, Port: destination.Port()})
 }

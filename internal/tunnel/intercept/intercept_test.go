@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -45,9 +47,13 @@ func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix) error {
 }
 
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }
-func (*fakeSystem) SetDomains([]string) error                 { return nil }
-func (s *fakeSystem) ListNameServers() []netip.AddrPort       { return s.nameServers }
-func (*fakeSystem) Close() error                              { return nil }
+func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes, nil }
+func (*fakeSystem) SetResolver(resolverSettings) error        { return nil }
+func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
+func (s *fakeSystem) ListNameServers() (forwarders, others []netip.AddrPort) {
+	return s.nameServers, nil
+}
+func (*fakeSystem) Close() error { return nil }
 
 // fixture runs a Tunnel whose device leads to a second userspace stack instead of the kernel.
 type fixture struct {
@@ -64,7 +70,7 @@ type dialedConn struct {
 }
 
 func startFixture(t *testing.T, nameServers ...netip.AddrPort) *fixture {
-	options := Options{Range: DefaultRange, Logger: discardLogger}
+	options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
 	device, client, err := netstack.CreateNetTUN([]netip.Addr{options.getDeviceAddress(), netip.MustParseAddr("fd00::1")}, []netip.Addr{options.getDNSAddress()}, 1500)
 	if err != nil {
 		t.Fatal(err)
@@ -74,7 +80,7 @@ func startFixture(t *testing.T, nameServers ...netip.AddrPort) *fixture {
 	f.setServices("printers", "offline")
 	var server sync.WaitGroup
 	server.Go(func() {
-		if err := f.Serve(t.Context(), f.dial); err != nil {
+		if err := f.Serve(t.Context(), f.dial, func() {}); err != nil {
 			t.Errorf("Serve = %v", err)
 		}
 	})
@@ -83,15 +89,10 @@ func startFixture(t *testing.T, nameServers ...netip.AddrPort) *fixture {
 }
 
 func (f *fixture) setServices(names ...string) {
-	ranges := map[string]address.Ranges{
-		"printers": mustSucceed(address.ParseRanges([]string{"*.site.example", "10.20.0.0/24", "fd20::/64"}, []string{"tcp/9100", "udp/161"})),
-		"offline":  mustSucceed(address.ParseRanges([]string{"10.30.0.1"}, nil)),
-	}
-	var services []address.Service
-	for _, name := range names {
-		services = append(services, address.Service{Name: name, Ranges: ranges[name]})
-	}
-	f.SetTable(address.NewTable(services))
+	f.SetServices(slices.DeleteFunc([]Service{
+		{"printers", []string{"*.site.example", "10.20.0.0/24", "fd20::/64"}, []string{"tcp/9100", "udp/161"}},
+		{"offline", []string{"10.30.0.1"}, nil},
+	}, func(service Service) bool { return !slices.Contains(names, service.Name) }))
 }
 
 func (f *fixture) dial(_ context.Context, network string, route address.Route) (net.Conn, error) {
@@ -222,8 +223,8 @@ func TestDNSAnswersServicesAndForwardsOtherNames(t *testing.T) {
 		_ = writer.WriteMsg(reply)
 	})
 	f := startFixture(t, silent, working)
-	f.ExcludeName("Router.site.example")
-	assigned := f.names.AssignAddress("a.site.example").String()
+	f.ExcludeHosts([]string{"Router.site.example"})
+	assigned := f.names.AssignAddress(netip.Addr{}, "a.site.example").String()
 	for _, testCase := range []struct {
 		network, name string
 		queryType     uint16

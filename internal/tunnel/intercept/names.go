@@ -1,7 +1,6 @@
 package intercept
 
 import (
-	"container/list"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 )
 
 const (
@@ -26,8 +26,8 @@ const (
 // nameTable gives each name an address in a range. It is safe for concurrent use.
 //
 // Programs keep an address long after its TTL, so it must not come to mean another name:
-// a name's first choice is its hash, assignments are saved, and the least recently used
-// one is dropped only when the table is full.
+// a name's first choice is its hash, assignments are saved, and one is dropped only when
+// the table is full: the idlest of the client that has caused the most.
 type nameTable struct {
 	addressRange netip.Prefix
 	logger       *slog.Logger
@@ -38,10 +38,11 @@ type nameTable struct {
 	path string
 	// lineCount counts the file's assignments, including those that were dropped. 0 means that it must be rewritten.
 	lineCount int
-	byName    map[string]*list.Element
-	byAddress map[netip.Addr]*list.Element
-	// byUse holds each assignment, the least recently used first.
-	byUse list.List
+	// isUnsaved is set while the last write has failed.
+	isUnsaved bool
+	// byName charges saved and reserved names to the zero address.
+	byName    *fairtable.Table[netip.Addr, string, assignment]
+	byAddress map[netip.Addr]string
 }
 
 type assignment struct {
@@ -53,10 +54,8 @@ func (a assignment) String() string { return a.ip.String() + " " + a.name + "\n"
 
 // loadNameTable starts empty if the file is missing or unreadable.
 func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) *nameTable {
-	table := &nameTable{
-		addressRange: addressRange, logger: logger, path: path,
-		byName: map[string]*list.Element{}, byAddress: map[netip.Addr]*list.Element{},
-	}
+	table := &nameTable{addressRange: addressRange, logger: logger, path: path, byAddress: map[netip.Addr]string{}}
+	table.byName = fairtable.New[netip.Addr, string, assignment](table.getLimit())
 	content, err := os.ReadFile(path)
 	lines, hasHeader := strings.CutPrefix(string(content), namesFileHeader)
 	if err == nil && !hasHeader {
@@ -72,7 +71,7 @@ func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) 
 		line, isComplete := strings.CutSuffix(line, "\n")
 		addressText, name, _ := strings.Cut(line, " ")
 		if ip, err := netip.ParseAddr(addressText); err == nil && isComplete && name != "" && addressRange.Contains(ip) {
-			table.insert(assignment{ip, name})
+			table.insert(netip.Addr{}, assignment{ip, name})
 		}
 	}
 	return table
@@ -80,13 +79,39 @@ func loadNameTable(addressRange netip.Prefix, path string, logger *slog.Logger) 
 
 func (t *nameTable) countAddresses() uint32 { return 1 << (32 - t.addressRange.Bits()) }
 
-// AssignAddress returns the address of a folded name.
-func (t *nameTable) AssignAddress(name string) netip.Addr {
+// getLimit keeps the range at most half full, so that probing is short.
+func (t *nameTable) getLimit() int { return min(maxNames, int(t.countAddresses()/2)) }
+
+// AssignAddress returns the address of a folded name that client has asked for.
+func (t *nameTable) AssignAddress(client netip.Addr, name string) netip.Addr {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if element := t.byName[name]; element != nil {
-		return t.markUsed(element).ip
+	if existing, found := t.byName.Get(name); found {
+		t.byName.Touch(name)
+		return existing.ip
 	}
+	added := t.chooseAddress(name)
+	t.insert(client, added)
+	t.save([]assignment{added})
+	return added.ip
+}
+
+// Reserve assigns addresses to folded names before any query, while the table has room.
+// A standby gateway then knows the addresses that the active one has given out.
+func (t *nameTable) Reserve(names []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var added []assignment
+	for _, name := range names {
+		if _, found := t.byName.Get(name); !found && t.byName.Len() < t.getLimit() {
+			added = append(added, t.chooseAddress(name))
+			t.insert(netip.Addr{}, added[len(added)-1])
+		}
+	}
+	t.save(added)
+}
+
+func (t *nameTable) chooseAddress(name string) assignment {
 	digest := sha256.Sum256([]byte(name))
 	base := binary.BigEndian.Uint32(t.addressRange.Addr().AsSlice())
 	for offset := binary.BigEndian.Uint32(digest[:]); ; offset++ {
@@ -95,10 +120,8 @@ func (t *nameTable) AssignAddress(name string) netip.Addr {
 		binary.BigEndian.PutUint32(octets[:], base+offset)
 		// Some old devices take x.x.x.0 and x.x.x.255 for broadcast addresses.
 		isUsable := offset >= reservedAddressCount && octets[3] != 0 && octets[3] != 255
-		if added := (assignment{netip.AddrFrom4(octets), name}); isUsable && t.byAddress[added.ip] == nil {
-			t.insert(added)
-			t.save(added)
-			return added.ip
+		if ip := netip.AddrFrom4(octets); isUsable && t.byAddress[ip] == "" {
+			return assignment{ip, name}
 		}
 	}
 }
@@ -107,40 +130,33 @@ func (t *nameTable) AssignAddress(name string) netip.Addr {
 func (t *nameTable) FindName(ip netip.Addr) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if element := t.byAddress[ip]; element != nil {
-		return t.markUsed(element).name
+	name := t.byAddress[ip]
+	t.byName.Touch(name)
+	return name
+}
+
+// HasName reports whether a folded name has an address.
+func (t *nameTable) HasName(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, found := t.byName.Get(name)
+	return found
+}
+
+func (t *nameTable) insert(client netip.Addr, added assignment) {
+	if replaced, found := t.byName.Get(added.name); found {
+		delete(t.byAddress, replaced.ip)
 	}
-	return ""
-}
-
-func (t *nameTable) markUsed(element *list.Element) assignment {
-	t.byUse.MoveToBack(element)
-	return element.Value.(assignment)
-}
-
-// insert keeps the range at most half full, so that probing is short.
-func (t *nameTable) insert(added assignment) {
-	t.remove(t.byName[added.name])
-	t.remove(t.byAddress[added.ip])
-	if t.byUse.Len() >= min(maxNames, int(t.countAddresses()/2)) {
-		t.remove(t.byUse.Front())
+	t.byName.Remove(t.byAddress[added.ip])
+	if evicted, didEvict := t.byName.Add(client, added.name, added); didEvict {
+		delete(t.byAddress, evicted.ip)
 	}
-	element := t.byUse.PushBack(added)
-	t.byName[added.name] = element
-	t.byAddress[added.ip] = element
+	t.byAddress[added.ip] = added.name
 }
 
-func (t *nameTable) remove(element *list.Element) {
-	if element != nil {
-		removed := t.byUse.Remove(element).(assignment)
-		delete(t.byName, removed.name)
-		delete(t.byAddress, removed.ip)
-	}
-}
-
-// save appends added, or rewrites the file if that is due. After a failure the table is no longer saved.
-func (t *nameTable) save(added assignment) {
-	if t.path == "" {
+// save appends added, or rewrites the file if that is due. After a failure the next call rewrites it.
+func (t *nameTable) save(added []assignment) {
+	if t.path == "" || len(added) == 0 {
 		return
 	}
 	var err error
@@ -150,26 +166,33 @@ func (t *nameTable) save(added assignment) {
 		err = t.appendToFile(added)
 	}
 	if err != nil {
-		t.logger.Warn("the addresses of names are not saved, so a restart may change them", "path", t.path, "error", err)
-		t.path = ""
+		t.lineCount = 0
+		if !t.isUnsaved {
+			t.logger.Warn("the addresses of names are not saved, so a restart may change them", "path", t.path, "error", err)
+		}
 	}
+	t.isUnsaved = err != nil
 }
 
 func (t *nameTable) rewriteFile() error {
 	content := []byte(namesFileHeader)
-	for element := t.byUse.Front(); element != nil; element = element.Next() {
-		content = append(content, element.Value.(assignment).String()...)
+	for _, entry := range t.byName.All() {
+		content = append(content, entry.String()...)
 	}
-	t.lineCount = t.byUse.Len()
+	t.lineCount = t.byName.Len()
 	return atomicfile.Write(t.path, content, atomicfile.Private)
 }
 
-func (t *nameTable) appendToFile(added assignment) error {
+func (t *nameTable) appendToFile(added []assignment) error {
 	file, err := os.OpenFile(t.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	t.lineCount++
-	_, err = file.WriteString(added.String())
+	var lines []byte
+	for _, entry := range added {
+		lines = append(lines, entry.String()...)
+	}
+	t.lineCount += len(added)
+	_, err = file.Write(lines)
 	return errors.Join(err, file.Close())
 }

@@ -19,17 +19,17 @@ func TestNamesKeepTheirAddressesAcrossRestarts(t *testing.T) {
 	names := map[netip.Addr]string{}
 	for index := range nameCount {
 		name := fmt.Sprintf("printer-%d.example", index)
-		names[first.AssignAddress(name)] = name
+		names[first.AssignAddress(netip.Addr{}, name)] = name
 	}
 	if len(names) != nameCount {
 		t.Fatalf("%d names got %d addresses", nameCount, len(names))
 	}
 	// A crash may leave the last line incomplete.
-	taken := first.AssignAddress("printer-0.example")
+	taken := first.AssignAddress(netip.Addr{}, "printer-0.example")
 	if err := os.WriteFile(path, append(mustSucceed(os.ReadFile(path)), taken.String()+" printer-1"...), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	loadNameTable(smallRange, path, discardLogger).AssignAddress("added.example")
+	loadNameTable(smallRange, path, discardLogger).AssignAddress(netip.Addr{}, "added.example")
 	restarted := loadNameTable(smallRange, path, discardLogger)
 	for ip, expected := range names {
 		if actual := restarted.FindName(ip); actual != expected {
@@ -40,9 +40,9 @@ func TestNamesKeepTheirAddressesAcrossRestarts(t *testing.T) {
 
 func TestFullNameTableKeepsNamesInUse(t *testing.T) {
 	table := loadNameTable(smallRange, "", discardLogger)
-	used := table.AssignAddress("used.example")
+	used := table.AssignAddress(netip.Addr{}, "used.example")
 	for index := range 1000 {
-		ip := table.AssignAddress(fmt.Sprintf("%d.example", index))
+		ip := table.AssignAddress(netip.Addr{}, fmt.Sprintf("%d.example", index))
 		if octet := ip.As4()[3]; !smallRange.Contains(ip) || octet < reservedAddressCount || octet == 255 {
 			t.Fatalf("address = %s is reserved or outside the range", ip)
 		}

@@ -7,8 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 )
@@ -57,16 +55,15 @@ func (m marker) undo(content string) string {
 	return result.String()
 }
 
-// apply returns content with server first. The other servers stay, so that names still resolve if
-// the power fails before undo, unless the C library would ask them first or at the same time.
-func (m marker) apply(content string, server netip.Addr, isMusl bool) string {
+// apply returns content with server first. The other servers stay if their queries are redirected, so that
+// names still resolve if the power fails before undo. Otherwise a C library might get their answer first.
+func (m marker) apply(content string, server netip.Addr, areOthersRedirected bool) string {
 	// Another tunnel that started later stays ahead, and forwards to this one.
 	ahead := m.cutAhead(content)
 	original := m.undo(content[len(ahead):])
-	isOrdered := !isMusl && !slices.Contains(listValues(original, "options"), "rotate")
 	result := ahead + m.added + "nameserver " + server.String() + "\n"
 	for line := range strings.Lines(original) {
-		if !isOrdered && len(listValues(line, "nameserver")) > 0 {
+		if !areOthersRedirected && len(listValues(line, "nameserver")) > 0 {
 			result += m.disabled
 		}
 		result += line
@@ -117,18 +114,20 @@ func (r *resolvConf) ListNameServers() []netip.AddrPort {
 	return servers
 }
 
-// SetDomains sends every query to the tunnel. It repeats the change after a DHCP client has rewritten the file.
-func (r *resolvConf) SetDomains([]string) error {
+// Apply makes the tunnel the first name server.
+func (r *resolvConf) Apply(areOthersRedirected bool) error {
 	if r.guard == nil {
 		if err := r.startGuard(); err != nil {
 			return fmt.Errorf("start the process that restores %s: %w", r.path, err)
 		}
 	}
-	muslLoaders, _ := filepath.Glob("/lib/ld-musl-*")
 	return editFile(r.path, func(content string) string {
-		return newMarker(r.options.Interface).apply(content, r.options.getDNSAddress(), len(muslLoaders) > 0)
+		return newMarker(r.options.Interface).apply(content, r.options.getDNSAddress(), areOthersRedirected)
 	})
 }
+
+// Restore undoes Apply, also that of an earlier process.
+func (r *resolvConf) Restore() error { return editFile(r.path, newMarker(r.options.Interface).undo) }
 
 // startGuard starts a shell in its own session, which neither a signal to this process's group nor one to its name reaches.
 func (r *resolvConf) startGuard() error {
@@ -150,15 +149,16 @@ func (r *resolvConf) Close() error {
 	if r.guard == nil {
 		return nil
 	}
-	err := editFile(r.path, newMarker(r.options.Interface).undo)
+	err := r.Restore()
 	// A line tells the guard that nothing is left to do.
 	_, _ = io.WriteString(r.guardInput, "\n")
 	_ = r.guard.Wait()
 	return err
 }
 
-// RestoreResolver removes what the tunnel on an interface has added to resolv.conf.
+// RestoreResolver removes what the tunnel on an interface has added to resolv.conf, and the state of its redirected queries.
 func RestoreResolver(interfaceName string) error {
+	deleteRedirectedFlows()
 	return editFile(resolvConfPath, newMarker(interfaceName).undo)
 }
 
@@ -190,5 +190,6 @@ func editFile(path string, edit func(string) string) error {
 	if _, err := file.WriteAt([]byte(edited+padding), 0); err != nil {
 		return err
 	}
-	return file.Truncate(int64(len(edited)))
+	// A power loss must not leave the old length with the new text.
+	return errors.Join(file.Truncate(int64(len(edited))), file.Sync())
 }

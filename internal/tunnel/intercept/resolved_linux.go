@@ -2,9 +2,11 @@ package intercept
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -14,8 +16,11 @@ import (
 )
 
 const (
+	resolvedService   = "org.freedesktop.resolve1"
+	resolvedManager   = "/org/freedesktop/resolve1"
+	resolvedDirectory = "/run/systemd/resolve"
 	// resolvedUpstreamPath lists the servers that systemd-resolved forwards to.
-	resolvedUpstreamPath = "/run/systemd/resolve/resolv.conf"
+	resolvedUpstreamPath = resolvedDirectory + "/resolv.conf"
 	// maxResolvedDomains is the limit of systemd-resolved for one link.
 	maxResolvedDomains = 256
 	busTimeout         = 5 * time.Second
@@ -25,65 +30,76 @@ var resolvedStub = netip.MustParseAddrPort("127.0.0.53:53")
 
 // resolvedLink gives the TUN device a name server and routing domains in systemd-resolved, which forgets both with the device.
 type resolvedLink struct {
-	bus       *dbus.Conn
 	linkIndex int32
 	server    netip.Addr
-	// domains is the argument of the last SetDomains that succeeded.
-	domains []string
+	// bus is nil before the first connection.
+	bus *dbus.Conn
 }
 
-func connectResolved(linkIndex int, server netip.Addr) (*resolvedLink, error) {
-	bus, err := dbus.ConnectSystemBus()
-	if err != nil {
-		return nil, err
-	}
-	link := &resolvedLink{bus: bus, linkIndex: int32(linkIndex), server: server}
-	if err := link.call("SetLinkDefaultRoute", false); err != nil {
-		bus.Close()
-		return nil, err
-	}
-	// These fail where the feature is not compiled in, and is therefore off.
-	_ = link.call("SetLinkDNSSEC", "no")
-	_ = link.call("SetLinkDNSOverTLS", "no")
-	_ = link.call("SetLinkLLMNR", "no")
-	return link, nil
+type linkDomain struct {
+	Name          string
+	IsRoutingOnly bool
 }
 
-// call invokes a method that takes the link's index and one argument of any D-Bus type.
-func (l *resolvedLink) call(method string, argument any) error {
+type linkServer struct {
+	Family  int32
+	Address []byte
+}
+
+// call invokes a method with arguments of any D-Bus types. It never starts the service.
+func (l *resolvedLink) call(path dbus.ObjectPath, method string, arguments ...any) *dbus.Call {
 	ctx, cancel := context.WithTimeout(context.Background(), busTimeout)
 	defer cancel()
-	manager := l.bus.Object("org.freedesktop.resolve1", "/org/freedesktop/resolve1")
-	if err := manager.CallWithContext(ctx, "org.freedesktop.resolve1.Manager."+method, 0, l.linkIndex, argument).Err; err != nil {
-		return fmt.Errorf("systemd-resolved %s: %w", method, err)
+	return l.bus.Object(resolvedService, path).CallWithContext(ctx, method, dbus.FlagNoAutoStart, arguments...)
+}
+
+func (l *resolvedLink) set(setting string, value any) error {
+	if err := l.call(resolvedManager, resolvedService+".Manager.SetLink"+setting, l.linkIndex, value).Err; err != nil {
+		return fmt.Errorf("systemd-resolved SetLink%s: %w", setting, err)
 	}
 	return nil
 }
 
-func (l *resolvedLink) SetDomains(domains []string) error {
-	if slices.Equal(domains, l.domains) {
+// Reconcile sets the link's server and domains unless systemd-resolved has them.
+func (l *resolvedLink) Reconcile(domains []string, hasSingleLabelName bool) (err error) {
+	if l.bus == nil || !l.bus.Connected() {
+		if l.bus, err = dbus.ConnectSystemBus(); err != nil {
+			return fmt.Errorf("connect to systemd-resolved: %w", err)
+		}
+	}
+	var expectedDomains []linkDomain
+	if hasSingleLabelName {
+		expectedDomains = append(expectedDomains, linkDomain{searchDomain, false})
+	}
+	for _, domain := range widenDomains(domains, maxResolvedDomains-len(expectedDomains)) {
+		expectedDomains = append(expectedDomains, linkDomain{domain, true})
+	}
+	expectedServers := []linkServer{{unix.AF_INET, l.server.AsSlice()}}
+	if l.hasSettings(expectedDomains, expectedServers) {
 		return nil
 	}
-	type linkDomain struct {
-		Name          string
-		IsRoutingOnly bool
-	}
-	type linkServer struct {
-		Family  int32
-		Address []byte
-	}
-	var arguments []linkDomain
-	for _, domain := range widenDomains(domains, maxResolvedDomains) {
-		arguments = append(arguments, linkDomain{domain, true})
-	}
-	if err := l.call("SetLinkDomains", arguments); err != nil {
+	if err := l.set("DefaultRoute", false); err != nil {
 		return err
 	}
-	if err := l.call("SetLinkDNS", []linkServer{{unix.AF_INET, l.server.AsSlice()}}); err != nil {
-		return err
+	// These fail where the feature is not compiled in, and is therefore off.
+	for _, feature := range []string{"DNSSEC", "DNSOverTLS", "LLMNR"} {
+		_ = l.set(feature, "no")
 	}
-	l.domains = domains
-	return nil
+	return errors.Join(l.set("Domains", expectedDomains), l.set("DNS", expectedServers))
+}
+
+func (l *resolvedLink) hasSettings(expectedDomains []linkDomain, expectedServers []linkServer) bool {
+	var (
+		path       dbus.ObjectPath
+		properties map[string]dbus.Variant
+		domains    []linkDomain
+		servers    []linkServer
+	)
+	return l.call(resolvedManager, resolvedService+".Manager.GetLink", l.linkIndex).Store(&path) == nil &&
+		l.call(path, "org.freedesktop.DBus.Properties.GetAll", resolvedService+".Link").Store(&properties) == nil &&
+		properties["DefaultRoute"].Value() == false &&
+		properties["Domains"].Store(&domains) == nil && slices.Equal(domains, expectedDomains) &&
+		properties["DNS"].Store(&servers) == nil && reflect.DeepEqual(servers, expectedServers)
 }
 
 // widenDomains replaces the deepest domains by their parents until at most limit remain.
@@ -109,7 +125,7 @@ func widenDomains(domains []string, limit int) []string {
 	return domains
 }
 
-// ListNameServers omits the stub, which would send a query for one of the domains back to the tunnel.
+// ListNameServers returns the upstream servers of systemd-resolved, other than the tunnel.
 func (l *resolvedLink) ListNameServers() []netip.AddrPort {
 	content, _ := os.ReadFile(resolvedUpstreamPath)
 	return slices.DeleteFunc(parseNameServers(string(content)), func(server netip.AddrPort) bool {
@@ -117,4 +133,8 @@ func (l *resolvedLink) ListNameServers() []netip.AddrPort {
 	})
 }
 
-func (l *resolvedLink) Close() error { return l.bus.Close() }
+func (l *resolvedLink) Close() {
+	if l.bus != nil {
+		l.bus.Close()
+	}
+}

@@ -12,19 +12,25 @@ func TestResolvConfChangeIsReversible(t *testing.T) {
 	server := netip.MustParseAddr("198.18.0.2")
 	for original, expectedServers := range map[string]string{
 		"": "[198.18.0.2:53]",
-		"# comment\nsearch example\nnameserver 192.0.2.1":       "[198.18.0.2:53 192.0.2.1:53]",
-		"nameserver 192.0.2.1\r\noptions ndots:2 rotate\n\n":    "[198.18.0.2:53]",
-		other.apply("", netip.MustParseAddr("10.0.0.2"), false): "[198.18.0.2:53 10.0.0.2:53]",
+		"# comment\nsearch example\nnameserver 192.0.2.1":      "[198.18.0.2:53 192.0.2.1:53]",
+		"nameserver 192.0.2.1\r\noptions ndots:2 rotate\n\n":   "[198.18.0.2:53 192.0.2.1:53]",
+		other.apply("", netip.MustParseAddr("10.0.0.2"), true): "[198.18.0.2:53 10.0.0.2:53]",
 	} {
-		changed := own.apply(original, server, false)
+		changed := own.apply(original, server, true)
 		if servers := fmt.Sprint(parseNameServers(changed)); servers != expectedServers {
 			t.Errorf("%q: servers = %s, expected %s", original, servers, expectedServers)
 		}
-		if again := own.apply(changed, server, false); again != changed {
+		if again := own.apply(changed, server, true); again != changed {
 			t.Errorf("a second apply gave %q, expected %q", again, changed)
 		}
-		if restored := own.undo(changed); restored != original {
-			t.Errorf("undo = %q, expected %q", restored, original)
+		exclusive := own.apply(original, server, false)
+		if servers := fmt.Sprint(parseNameServers(exclusive)); servers != "[198.18.0.2:53]" {
+			t.Errorf("%q: servers without redirection = %s, expected only the tunnel", original, servers)
+		}
+		for _, content := range []string{changed, exclusive} {
+			if restored := own.undo(content); restored != original {
+				t.Errorf("undo = %q, expected %q", restored, original)
+			}
 		}
 	}
 }
@@ -32,8 +38,8 @@ func TestResolvConfChangeIsReversible(t *testing.T) {
 func TestTwoTunnelsDoNotForwardToEachOther(t *testing.T) {
 	first, second := newMarker("holdfast0"), newMarker("holdfast1")
 	firstServer, secondServer := netip.MustParseAddr("198.18.0.2"), netip.MustParseAddr("10.0.0.2")
-	content := second.apply(first.apply("nameserver 192.0.2.1\n", firstServer, false), secondServer, false)
-	if again := first.apply(content, firstServer, false); again != content {
+	content := second.apply(first.apply("nameserver 192.0.2.1\n", firstServer, true), secondServer, true)
+	if again := first.apply(content, firstServer, true); again != content {
 		t.Errorf("the first tunnel changed %q to %q", content, again)
 	}
 	for own, expected := range map[marker]string{first: "[192.0.2.1:53]", second: "[198.18.0.2:53 192.0.2.1:53]"} {

@@ -6,22 +6,26 @@ import (
 	"slices"
 )
 
-// planRoutes returns the sorted routes that intercept subnets, and an error for each subnet that it leaves out.
-//
-// It cuts out the excluded addresses instead of routing around them, because a route to
-// another interface, a routing rule or a firewall rule would survive a crash. It also cuts
-// out each local subnet that lies within a subnet, so that the machine keeps its own LAN.
-func planRoutes(subnets, localSubnets []netip.Prefix, excluded []netip.Addr) (routes []netip.Prefix, problems []error) {
-	var holes []netip.Prefix
+// linkScopedPrefixes are not part of a wider subnet such as 0.0.0.0/0.
+var linkScopedPrefixes = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/32"), netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("169.254.0.0/16"),
+	netip.MustParsePrefix("224.0.0.0/4"), netip.MustParsePrefix("255.255.255.255/32"), netip.MustParsePrefix("fe80::/10"), netip.MustParsePrefix("ff00::/8"),
+}
+
+// planRoutes returns the sorted, disjoint routes that intercept addressRange and subnets, and an error for each subnet that it leaves out.
+// It cuts out the excluded addresses, and each local subnet that lies within a subnet, so that the machine keeps its own LAN.
+func planRoutes(addressRange netip.Prefix, subnets, localSubnets []netip.Prefix, excluded []netip.Addr) (routes []netip.Prefix, problems []error) {
+	routes = []netip.Prefix{addressRange}
+	holes := slices.Clone(linkScopedPrefixes)
 	for _, ip := range excluded {
-		holes = append(holes, netip.PrefixFrom(ip.WithZone(""), ip.BitLen()))
+		holes = append(holes, toHostPrefix(ip))
 	}
 	for _, local := range localSubnets {
-		holes = append(holes, local.Masked(), netip.PrefixFrom(local.Addr(), local.Addr().BitLen()))
+		holes = append(holes, local.Masked(), toHostPrefix(local.Addr()))
 	}
 	for _, subnet := range subnets {
-		// A forwarding host on this machine listens and connects there.
-		if subnet.Addr().IsLoopback() {
+		// A forwarding host on this machine listens and connects on loopback. Multicast is not carried.
+		if subnet.Addr().IsLoopback() || subnet.Addr().IsMulticast() {
 			continue
 		}
 		pieces := subtractPrefixes(nil, subnet, holes)
@@ -31,11 +35,34 @@ func planRoutes(subnets, localSubnets []netip.Prefix, excluded []netip.Addr) (ro
 		routes = append(routes, pieces...)
 	}
 	slices.SortFunc(routes, netip.Prefix.Compare)
-	return slices.Compact(routes), problems
+	// Of the routes that start at one address, the widest is first.
+	disjoint := routes[:1]
+	for _, route := range routes[1:] {
+		if !disjoint[len(disjoint)-1].Overlaps(route) {
+			disjoint = append(disjoint, route)
+		}
+	}
+	return disjoint, problems
 }
 
+// preferRoutes returns disjoint routes, and the subnets that none of them overlaps.
+func preferRoutes(routes, subnets []netip.Prefix) []netip.Prefix {
+	routes = slices.SortedFunc(slices.Values(routes), netip.Prefix.Compare)
+	hasRoute := func(subnet netip.Prefix) bool {
+		_, found := slices.BinarySearchFunc(routes, subnet, func(route, subnet netip.Prefix) int {
+			if route.Overlaps(subnet) {
+				return 0
+			}
+			return route.Compare(subnet)
+		})
+		return found
+	}
+	return append(slices.DeleteFunc(subnets, hasRoute), routes...)
+}
+
+func toHostPrefix(ip netip.Addr) netip.Prefix { return netip.PrefixFrom(ip.WithZone(""), ip.BitLen()) }
+
 // subtractPrefixes appends what remains of prefix without the holes that lie within it.
-// It also splits a default route, so that it takes precedence over the system's.
 func subtractPrefixes(result []netip.Prefix, prefix netip.Prefix, holes []netip.Prefix) []netip.Prefix {
 	var within []netip.Prefix
 	for _, hole := range holes {
@@ -46,7 +73,7 @@ func subtractPrefixes(result []netip.Prefix, prefix netip.Prefix, holes []netip.
 			within = append(within, hole)
 		}
 	}
-	if len(within) == 0 && prefix.Bits() > 0 {
+	if len(within) == 0 {
 		return append(result, prefix)
 	}
 	upper := prefix.Addr().AsSlice()

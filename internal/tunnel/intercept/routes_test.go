@@ -17,10 +17,11 @@ func parsePrefixes(text string) (prefixes []netip.Prefix) {
 func TestRoutesSpareLocalSubnetsAndOwnConnections(t *testing.T) {
 	subnets := parsePrefixes("0.0.0.0/0 10.0.0.0/8 10.1.1.0/24 10.1.1.50/32 10.1.1.7/32 fd00::/8")
 	excluded := []netip.Addr{netip.MustParseAddr("10.1.1.1"), netip.MustParseAddr("10.9.9.9"), netip.MustParseAddr("fd00::9")}
-	routes, problems := planRoutes(subnets, parsePrefixes("10.1.1.7/24 127.0.0.1/8"), excluded)
+	routes, problems := planRoutes(DefaultRange, subnets, parsePrefixes("10.1.1.7/24 127.0.0.1/8"), excluded)
 	for text, expected := range map[string]bool{
 		"192.0.2.1": true, "10.9.9.8": true, "10.9.9.10": true, "10.1.2.0": true, "10.1.1.50": true, "fd00::8": true,
 		"10.9.9.9": false, "10.1.1.1": false, "10.1.1.7": false, "10.1.1.200": false, "127.0.0.1": false, "fd00::9": false, "2001:db8::1": false,
+		"224.0.0.251": false, "255.255.255.255": false, "169.254.1.1": false,
 	} {
 		ip := netip.MustParseAddr(text)
 		if actual := slices.ContainsFunc(routes, func(route netip.Prefix) bool { return route.Contains(ip) }); actual != expected {
@@ -35,10 +36,10 @@ func TestRoutesSpareLocalSubnetsAndOwnConnections(t *testing.T) {
 func TestExcludeAddressChangesRoutesBeforeItReturns(t *testing.T) {
 	f := startFixture(t)
 	f.setServices("offline")
-	f.ExcludeAddress(netip.MustParseAddr("10.30.0.1"))
+	f.ExcludeAddresses(netip.MustParseAddr("10.30.0.1"))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if routes := f.system.(*fakeSystem).routes; len(routes) != 0 {
-		t.Errorf("routes = %v, expected none", routes)
+	if routes := f.system.(*fakeSystem).routes; !slices.Equal(routes, []netip.Prefix{DefaultRange}) {
+		t.Errorf("routes = %v, expected only the range", routes)
 	}
 }

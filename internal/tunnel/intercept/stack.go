@@ -53,24 +53,24 @@ type packetStack struct {
 	dial      tunnel.DialFunc
 	flows     *tunnel.Flows
 	logger    *slog.Logger
-	// connectionSlots holds a value for each TCP connection that is being dialed or relayed.
-	connectionSlots chan struct{}
-	// datagramCount supplies the IPv4 IDs of UDP replies.
+	// connections holds each TCP connection that is being dialed or relayed, and handshakes those that await an ACK.
+	connections, handshakes *taskTable
+	// datagramCount supplies the IP fragment IDs of UDP replies.
 	datagramCount atomic.Uint32
 }
 
 func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
-		connectionSlots: make(chan struct{}, tunnel.MaxConnections),
-		link:            &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
+		connections: newTaskTable(tunnel.MaxConnections), handshakes: newTaskTable(maxHandshakes),
+		link: &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
 		stack: stack.New(stack.Options{
 			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
 			TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
 		}),
 	}
 	s.flows = &tunnel.Flows{
-		Dial: dial, Reply: s.writeDatagram, Logger: logger,
+		Dial: dial, Reply: s.writeDatagram, Refuse: s.refuseDatagram, Logger: logger,
 		FindRoute: func(key tunnel.FlowKey) (address.Route, bool) { return findRoute(address.UDP, key.Destination) },
 	}
 	for _, err := range []tcpip.Error{
@@ -89,7 +89,8 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 		}
 	}
 	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, tunnel.MaxConnections, s.handleConnect).HandlePacket)
+	// The forwarder's own limit drops the newest SYN, so it is above that of s.connections.
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, 2*tunnel.MaxConnections, s.handleConnect).HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
 	return s, nil
 }
@@ -97,18 +98,27 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 // Close aborts what is still open.
 func (s *packetStack) Close() { s.stack.Close() }
 
-// Listen returns the sockets for a server at an IPv4 address inside the stack.
-func (s *packetStack) Listen(local netip.AddrPort) (net.PacketConn, net.Listener, error) {
-	full := tcpip.FullAddress{NIC: nicID, Addr: tcpip.AddrFrom4(local.Addr().As4()), Port: local.Port()}
-	if err := s.stack.AddProtocolAddress(nicID, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: full.Addr.WithPrefix()}, stack.AddressProperties{}); err != nil {
-		return nil, nil, fmt.Errorf("add address=%s: %s", local.Addr(), err)
+// AddAddress lets servers inside the stack listen at an IPv4 address.
+func (s *packetStack) AddAddress(ip netip.Addr) error {
+	added := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: toStackAddress(ip).WithPrefix()}
+	if err := s.stack.AddProtocolAddress(nicID, added, stack.AddressProperties{}); err != nil {
+		return fmt.Errorf("add address=%s: %s", ip, err)
 	}
-	packetConn, err := gonet.DialUDP(s.stack, &full, nil, ipv4.ProtocolNumber)
-	if err != nil {
-		return nil, nil, err
-	}
-	listener, err := gonet.ListenTCP(s.stack, full, ipv4.ProtocolNumber)
-	return packetConn, listener, err
+	return nil
+}
+
+// ListenUDP requires AddAddress.
+func (s *packetStack) ListenUDP(local netip.AddrPort) (net.PacketConn, error) {
+	return gonet.DialUDP(s.stack, new(toFullAddress(local)), nil, ipv4.ProtocolNumber)
+}
+
+// ListenTCP requires AddAddress.
+func (s *packetStack) ListenTCP(local netip.AddrPort) (net.Listener, error) {
+	return gonet.ListenTCP(s.stack, toFullAddress(local), ipv4.ProtocolNumber)
+}
+
+func toFullAddress(local netip.AddrPort) tcpip.FullAddress {
+	return tcpip.FullAddress{NIC: nicID, Addr: toStackAddress(local.Addr()), Port: local.Port()}
 }
 
 // ReadPackets delivers the device's packets until it is closed.
@@ -164,6 +174,8 @@ func (l *deviceLink) WritePackets(packets stack.PacketBufferList) (int, tcpip.Er
 	}
 	return packets.Len(), nil
 }
+
+func toStackAddress(ip netip.Addr) tcpip.Address { return tcpip.AddrFromSlice(ip.AsSlice()) }
 
 func toAddrPort(ip tcpip.Address, port uint16) netip.AddrPort {
 	converted, _ := netip.AddrFromSlice(ip.AsSlice())

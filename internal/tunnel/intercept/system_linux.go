@@ -9,33 +9,28 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
-// deviceQueueLength holds a packet from each of many flows while the reader is descheduled.
-const deviceQueueLength = 16384
+const (
+	// deviceQueueLength holds a packet from each of many flows while the reader is descheduled.
+	deviceQueueLength = 16384
+	// deviceGroup is the interface group of every tunnel's device.
+	deviceGroup = 0x4846
+)
 
-// deviceIPv6Address is the source of connections to services' IPv6 addresses.
-var deviceIPv6Address = netip.MustParsePrefix("fd68:6f6c:6466::1/128")
-
-// resolver is one way to send the system's queries to the tunnel.
-type resolver interface {
-	SetDomains(domains []string) error
-	ListNameServers() []netip.AddrPort
-	Close() error
-}
-
+// linuxSystem compares the kernel's state with the expected one in each call, and remembers none of it.
 type linuxSystem struct {
-	resolver
-	link netlink.Link
-	// routes is the set of installed routes.
-	routes map[netip.Prefix]bool
+	*resolver
+	*watcher
+	options   Options
+	linkIndex int
 }
 
 func openSystem(options Options) (device, system, error) {
-	// An existing device may be persistent, and would then keep its routes after a crash.
-	if _, err := net.InterfaceByName(options.Interface); err == nil {
-		return nil, nil, fmt.Errorf("interface=%q exists: stop the other tunnel, or choose another --interface and --range", options.Interface)
+	if err := requireNoInterface(options.Interface); err != nil {
+		return nil, nil, fmt.Errorf("%w, or choose another --interface and --range", err)
 	}
 	device, err := createDevice(options.Interface)
 	if errors.Is(err, os.ErrPermission) {
@@ -44,118 +39,132 @@ func openSystem(options Options) (device, system, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("create interface=%q: %w", options.Interface, err)
 	}
-	s := &linuxSystem{routes: map[netip.Prefix]bool{}}
-	if err := s.configureLink(options); err != nil {
+	s := &linuxSystem{options: options}
+	if err = s.configureLink(); err == nil {
+		s.watcher, err = startWatcher()
+	}
+	if err != nil {
 		device.Close()
 		return nil, nil, fmt.Errorf("configure interface=%q: %w", options.Interface, err)
 	}
-	s.resolver = selectResolver(options, s.link.Attrs().Index)
+	s.resolver = newResolver(options, s.linkIndex)
 	return device, s, nil
 }
 
-func (s *linuxSystem) configureLink(options Options) (err error) {
-	if s.link, err = netlink.LinkByName(options.Interface); err != nil {
+func requireNoInterface(name string) error {
+	if _, err := netlink.LinkByName(name); err == nil {
+		return fmt.Errorf("interface=%q exists: stop the tunnel that uses it", name)
+	}
+	return nil
+}
+
+// Remove undoes everything that a stopped tunnel on an interface has left in the system.
+func Remove(interfaceName string) error {
+	if err := requireNoInterface(interfaceName); err != nil {
 		return err
 	}
+	return errors.Join(removeFirewall(interfaceName), removeRoutes(interfaceName), RestoreResolver(interfaceName))
+}
+
+func (s *linuxSystem) configureLink() error {
+	link, err := netlink.LinkByName(s.options.Interface)
+	if err != nil {
+		return err
+	}
+	s.linkIndex = link.Attrs().Index
 	localSubnets, err := s.ListLocalSubnets()
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(localSubnets, options.Range.Overlaps); index >= 0 {
-		return fmt.Errorf("range=%s overlaps this machine's address=%s: choose another --range", options.Range, localSubnets[index])
+	if index := slices.IndexFunc(localSubnets, s.options.Range.Overlaps); index >= 0 {
+		return fmt.Errorf("range=%s overlaps this machine's address=%s: choose another --range", s.options.Range, localSubnets[index])
 	}
-	deviceAddress := netip.PrefixFrom(options.getDeviceAddress(), options.Range.Bits())
-	return errors.Join(
-		netlink.LinkSetTxQLen(s.link, deviceQueueLength),
-		netlink.AddrAdd(s.link, &netlink.Addr{IPNet: toIPNet(deviceAddress)}),
-		netlink.LinkSetUp(s.link))
+	return errors.Join(netlink.LinkSetTxQLen(link, deviceQueueLength), setLooseReversePathFilter(s.linkIndex), s.reconcileLink(false))
+}
+
+// setLooseReversePathFilter lets replies reach a socket that is bound to another interface's address.
+// It uses netlink, because the systemd unit makes /proc/sys read-only.
+func setLooseReversePathFilter(linkIndex int) error {
+	const devconfReversePathFilter, looseMode = 8, 2
+	link := nl.NewIfInfomsg(unix.AF_UNSPEC)
+	link.Index = int32(linkIndex)
+	settings := nl.NewRtAttr(unix.IFLA_AF_SPEC, nil)
+	settings.AddRtAttr(unix.AF_INET, nil).AddRtAttr(unix.IFLA_INET_CONF, nil).AddRtAttr(devconfReversePathFilter, nl.Uint32Attr(looseMode))
+	request := nl.NewNetlinkRequest(unix.RTM_SETLINK, unix.NLM_F_ACK)
+	request.AddData(link)
+	request.AddData(settings)
+	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
+	return err
+}
+
+// reconcileLink makes no change, and so causes no notification, while the device is up and has its addresses.
+func (s *linuxSystem) reconcileLink(needsIPv6 bool) error {
+	link, err := netlink.LinkByIndex(s.linkIndex)
+	if err != nil {
+		return err
+	}
+	var problems []error
+	if link.Attrs().Group != deviceGroup {
+		problems = append(problems, netlink.LinkSetGroup(link, deviceGroup))
+	}
+	if link.Attrs().Flags&net.FlagUp == 0 {
+		problems = append(problems, netlink.LinkSetUp(link))
+	}
+	deviceAddress := netip.PrefixFrom(s.options.getDeviceAddress(), s.options.Range.Bits())
+	problems = append(problems, ignoreErrno(netlink.AddrAdd(link, &netlink.Addr{IPNet: toIPNet(deviceAddress)}), unix.EEXIST))
+	if needsIPv6 {
+		added := &netlink.Addr{IPNet: toIPNet(toHostPrefix(deviceIPv6Address)), Flags: unix.IFA_F_NODAD}
+		problems = append(problems, ignoreErrno(netlink.AddrAdd(link, added), unix.EEXIST))
+	}
+	return errors.Join(problems...)
 }
 
 func (s *linuxSystem) ListLocalSubnets() ([]netip.Prefix, error) {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	// The next reconcile completes a list that changed while it was read.
+	// The change that interrupted the list causes another reconcile.
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("list the machine's addresses: %w", err)
 	}
 	var subnets []netip.Prefix
 	for _, local := range addresses {
-		if subnet, err := netip.ParsePrefix(local.IPNet.String()); err == nil && local.LinkIndex != s.link.Attrs().Index {
+		if subnet, err := netip.ParsePrefix(local.IPNet.String()); err == nil && local.LinkIndex != s.linkIndex {
 			subnets = append(subnets, subnet)
 		}
 	}
 	return subnets, nil
 }
 
-// SetRoutes adds before it deletes, so that no packet of a remaining service takes the default route meanwhile.
+func (s *linuxSystem) ListRoutes() ([]netip.Prefix, error) {
+	return listBlockedPrefixes(s.options.Interface)
+}
+
 func (s *linuxSystem) SetRoutes(prefixes []netip.Prefix) error {
-	var firstError error
-	expected := make(map[netip.Prefix]bool, len(prefixes))
-	for _, prefix := range prefixes {
-		expected[prefix] = true
-		if s.routes[prefix] {
-			continue
-		}
-		if err := s.addRoute(prefix); err == nil || errors.Is(err, unix.EEXIST) {
-			s.routes[prefix] = true
-		} else if firstError == nil {
-			firstError = fmt.Errorf("add route=%s: %w", prefix, err)
-		}
+	sources := []netip.Addr{s.options.getDeviceAddress()}
+	needsIPv6 := slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
+	if needsIPv6 {
+		sources = append(sources, deviceIPv6Address)
 	}
-	for prefix := range s.routes {
-		if expected[prefix] {
-			continue
-		}
-		if err := netlink.RouteDel(s.newRoute(prefix)); err == nil || errors.Is(err, unix.ESRCH) {
-			delete(s.routes, prefix)
-		} else if firstError == nil {
-			firstError = fmt.Errorf("delete route=%s: %w", prefix, err)
-		}
+	linkError := s.reconcileLink(needsIPv6)
+	routeError := reconcileRoutes(s.options.Interface, s.linkIndex, prefixes)
+	firewallError := reconcileFirewall(s.options, prefixes)
+	if firewallError != nil {
+		firewallError = fmt.Errorf("connections that arrive from a service's subnet get no reply: nftables: %w", firewallError)
 	}
-	return firstError
+	return errors.Join(linkError, routeError, firewallError, reconcileRules(sources, firewallError == nil))
 }
 
-func (s *linuxSystem) addRoute(prefix netip.Prefix) error {
-	if prefix.Addr().Is6() {
-		if err := netlink.AddrReplace(s.link, &netlink.Addr{IPNet: toIPNet(deviceIPv6Address), Flags: unix.IFA_F_NODAD}); err != nil {
-			return err
-		}
-	}
-	// This form puts the route before an equal one of another interface, which it leaves in place.
-	return netlink.RouteAddEcmp(s.newRoute(prefix))
+func (s *linuxSystem) Close() error {
+	s.watcher.Close()
+	return s.resolver.Close()
 }
 
-func (s *linuxSystem) newRoute(prefix netip.Prefix) *netlink.Route {
-	route := &netlink.Route{LinkIndex: s.link.Attrs().Index, Dst: toIPNet(prefix), Scope: netlink.SCOPE_LINK}
-	if prefix.Addr().Is6() {
-		// For IPv6, 0 means the default metric of 1024.
-		route.Priority = 1
+func ignoreErrno(err error, expected unix.Errno) error {
+	if errors.Is(err, expected) {
+		return nil
 	}
-	return route
+	return err
 }
 
 func toIPNet(prefix netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
 }
-
-func selectResolver(options Options, linkIndex int) resolver {
-	file := &resolvConf{path: resolvConfPath, options: options}
-	if options.DNSListen.IsValid() {
-		return unchangedResolver{file}
-	}
-	if !slices.Contains(file.ListNameServers(), resolvedStub) {
-		return file
-	}
-	resolved, err := connectResolved(linkIndex, options.getDNSAddress())
-	if err != nil {
-		options.Logger.Warn("systemd-resolved takes no settings, so resolv.conf is changed instead", "error", err)
-		return file
-	}
-	return resolved
-}
-
-// unchangedResolver only reads the system's settings.
-type unchangedResolver struct{ *resolvConf }
-
-func (unchangedResolver) SetDomains([]string) error { return nil }
-
-func (unchangedResolver) Close() error { return nil }

@@ -13,3 +13,8 @@ func openSystem(Options) (device, system, error) { return nil, nil, errUnsupport
 
 // RestoreResolver fails, because only Linux has a tunnel.
 func RestoreResolver(string) error { return errUnsupported }
+
+// Remove fails, because only Linux has a tunnel.
+func Remove(string) error { return errUnsupported }
+
+func markForwardedQuery(uintptr) {}

@@ -1,11 +1,14 @@
 package intercept
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
@@ -25,6 +28,13 @@ const (
 	maxWindow    = 256 << 10
 )
 
+const (
+	// maxHandshakes bounds the SYN-ACKs that await their ACK. Each holds a connection to a server.
+	maxHandshakes = 1024
+	// handshakeTimeout allows for three lost SYN-ACKs.
+	handshakeTimeout = 10 * time.Second
+)
+
 // handleConnect answers a SYN only after the host has reached its server, and refuses it
 // otherwise. A program that writes and exits therefore never reports a lost job as sent.
 func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
@@ -36,28 +46,24 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 		request.Complete(true)
 		return
 	}
-	select {
-	case s.connectionSlots <- struct{}{}:
-		defer func() { <-s.connectionSlots }()
-	default:
-		s.logger.Warn("connection refused", "client", source, "connection_limit", cap(s.connectionSlots))
-		request.Complete(true)
-		return
-	}
-	outgoing, err := s.dial.DialWithTimeout(s.ctx, address.TCP, route)
+	connection := s.connections.Start(s.ctx, source.Addr())
+	defer connection.Finish()
+	outgoing, err := s.dial.DialFor(connection.ctx, source, address.TCP, route, s.logger)
 	if err != nil {
-		s.logger.Warn("dial failed", "client", source, "destination", route.Destination.String(), "error", err)
+		if connection.ctx.Err() == nil {
+			s.logger.Warn("dial failed", "client", source, "destination", route.Destination.String(), "error", err)
+		}
 		request.Complete(true)
 		return
 	}
 	incoming := &streamConn{}
-	endpoint, handshakeError := request.CreateEndpoint(&incoming.events)
+	endpoint, handshakeError := s.completeHandshake(connection.ctx, source.Addr(), request, &incoming.events)
 	request.Complete(handshakeError != nil)
 	if handshakeError != nil {
 		relay.Abort(outgoing)
 		return
 	}
-	window := int64(min(max(windowBudget/len(s.connectionSlots), minWindow), maxWindow))
+	window := int64(min(max(windowBudget/max(s.connections.Len(), 1), minWindow), maxWindow))
 	endpoint.SocketOptions().SetSendBufferSize(window, true)
 	// The stack advertises half of its receive buffer.
 	endpoint.SocketOptions().SetReceiveBufferSize(2*window, true)
@@ -67,15 +73,33 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, relay.KeepAlive.Count)
 	incoming.endpoint = endpoint
 	incoming.TCPConn = gonet.NewTCPConn(&incoming.events, endpoint)
-	tunnel.PipeUntilCanceled(s.ctx, incoming, outgoing, s.logger)
+	tunnel.PipeWithActivity(connection.ctx, incoming, outgoing, connection.Touch, s.logger)
 }
 
-// WaitForConnections returns once every TCP connection has ended, and refuses further ones.
-func (s *packetStack) WaitForConnections() {
-	for range cap(s.connectionSlots) {
-		s.connectionSlots <- struct{}{}
-	}
+// completeHandshake fails when ctx ends, after handshakeTimeout, or when a newer handshake displaces this one.
+func (s *packetStack) completeHandshake(ctx context.Context, client netip.Addr, request *tcp.ForwarderRequest, events *waiter.Queue) (tcpip.Endpoint, tcpip.Error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	handshake := s.handshakes.Start(ctx, client)
+	defer handshake.Finish()
+	returned := make(chan struct{})
+	defer close(returned)
+	// CreateEndpoint has no context, but gives up at a notification. It misses those that precede its wait.
+	defer context.AfterFunc(handshake.ctx, func() {
+		for {
+			events.Notify(waiter.WritableEvents)
+			select {
+			case <-returned:
+				return
+			case <-time.After(time.Millisecond):
+			}
+		}
+	})()
+	return request.CreateEndpoint(events)
 }
+
+// WaitForConnections returns once every TCP connection has ended. It requires that s.ctx has ended.
+func (s *packetStack) WaitForConnections() { s.connections.Wait() }
 
 // streamConn is a TCP connection of the stack, with the methods that relay.Pipe uses.
 type streamConn struct {

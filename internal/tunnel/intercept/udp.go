@@ -1,6 +1,11 @@
 package intercept
 
 import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -9,7 +14,11 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
-const hopLimit = 64
+const (
+	hopLimit = 64
+	// maxQuotedPayload keeps an ICMP error within the 576 bytes of RFC 1812.
+	maxQuotedPayload = 512
+)
 
 // handleDatagram takes a reassembled datagram that no socket of the stack is bound to, so a
 // flow needs no socket or queue. When it returns false, the stack answers "port unreachable".
@@ -31,37 +40,80 @@ func (s *packetStack) handleDatagram(id stack.TransportEndpointID, packet *stack
 
 // writeDatagram sends a flow's reply to the device.
 func (s *packetStack) writeDatagram(key tunnel.FlowKey, payload []byte) {
-	source := tcpip.AddrFromSlice(key.Destination.Addr().AsSlice())
-	destination := tcpip.AddrFromSlice(key.Source.Addr().AsSlice())
-	ipHeaderSize := header.IPv6MinimumSize
-	if key.Source.Addr().Is4() {
-		ipHeaderSize = header.IPv4MinimumSize
-	}
-	udpLength := header.UDPMinimumSize + len(payload)
-	if ipHeaderSize+udpLength > maxPacketSize {
+	s.writeIPPacket(key.Destination.Addr(), key.Source.Addr(), header.UDPProtocolNumber, encodeUDPHeader(key.Destination, key.Source, payload), payload)
+}
+
+// refuseDatagram answers "port unreachable" to a datagram that a flow had accepted.
+func (s *packetStack) refuseDatagram(key tunnel.FlowKey, payload []byte) {
+	client, server := key.Source.Addr(), key.Destination.Addr()
+	payload = payload[:min(len(payload), maxQuotedPayload)]
+	quoted := slices.Concat(encodeIPHeader(client, server, header.UDPProtocolNumber, header.UDPMinimumSize+len(payload), 0),
+		encodeUDPHeader(key.Source, key.Destination, payload), payload)
+	if client.Is4() {
+		message := header.ICMPv4(make([]byte, header.ICMPv4MinimumSize))
+		message.SetType(header.ICMPv4DstUnreachable)
+		message.SetCode(header.ICMPv4PortUnreachable)
+		message.SetChecksum(header.ICMPv4Checksum(message, checksum.Checksum(quoted, 0)))
+		s.writeIPPacket(server, client, header.ICMPv4ProtocolNumber, message, quoted)
 		return
 	}
-	packet := make([]byte, ipHeaderSize+header.UDPMinimumSize)
+	message := header.ICMPv6(make([]byte, header.ICMPv6DstUnreachableMinimumSize))
+	message.SetType(header.ICMPv6DstUnreachable)
+	message.SetCode(header.ICMPv6PortUnreachable)
+	message.SetChecksum(header.ICMPv6Checksum(header.ICMPv6ChecksumParams{
+		Header: message, Src: toStackAddress(server), Dst: toStackAddress(client), PayloadCsum: checksum.Checksum(quoted, 0), PayloadLen: len(quoted),
+	}))
+	s.writeIPPacket(server, client, header.ICMPv6ProtocolNumber, message, quoted)
+}
 
-	if key.Source.Addr().Is4() {
-		// The ID lets a device behind a gateway reassemble the fragments that the kernel makes.
-		header.IPv4(packet).Encode(&header.IPv4Fields{
-			TotalLength: uint16(ipHeaderSize + udpLength), ID: uint16(s.datagramCount.Add(1)), TTL: hopLimit,
-			Protocol: uint8(header.UDPProtocolNumber), SrcAddr: source, DstAddr: destination,
-		})
-		header.IPv4(packet).SetChecksum(^header.IPv4(packet).CalculateChecksum())
-	} else {
-		header.IPv6(packet).Encode(&header.IPv6Fields{
-			PayloadLength: uint16(udpLength), HopLimit: hopLimit, TransportProtocol: header.UDPProtocolNumber, SrcAddr: source, DstAddr: destination,
-		})
+// writeIPPacket drops a packet that IP cannot carry. A gateway's kernel fragments IPv4 for the next link, but only the sender may fragment IPv6.
+func (s *packetStack) writeIPPacket(source, destination netip.Addr, protocol tcpip.TransportProtocolNumber, transportHeader, payload []byte) {
+	const fragmentSize = header.IPv6MinimumMTU - header.IPv6MinimumSize - header.IPv6FragmentHeaderSize
+	id, size := s.datagramCount.Add(1), len(transportHeader)+len(payload)
+	if size > maxPacketSize || source.Is4() && size > maxPacketSize-header.IPv4MinimumSize {
+		return
 	}
-	datagram := header.UDP(packet[ipHeaderSize:])
-	datagram.Encode(&header.UDPFields{SrcPort: key.Destination.Port(), DstPort: key.Source.Port(), Length: uint16(udpLength)})
-	sum := ^datagram.CalculateChecksum(checksum.Checksum(payload, header.PseudoHeaderChecksum(header.UDPProtocolNumber, source, destination, uint16(udpLength))))
-	if sum == 0 {
-		// 0 means "no checksum". RFC 768 sends its equivalent.
-		sum = 0xffff
+	if source.Is4() || size <= header.IPv6MinimumMTU-header.IPv6MinimumSize {
+		headers := append(encodeIPHeader(source, destination, protocol, size, uint16(id)), transportHeader...)
+		s.link.device.WritePacket(stack.GSO{}, len(headers), [][]byte{headers, payload})
+		return
 	}
-	datagram.SetChecksum(sum)
-	s.link.device.WritePacket(stack.GSO{}, len(packet), [][]byte{packet, payload})
+	offset := 0
+	for fragment := range slices.Chunk(slices.Concat(transportHeader, payload), fragmentSize) {
+		// The offset is a multiple of 8, and its lowest bit means that more fragments follow.
+		offsetField := uint16(offset)
+		if offset += len(fragment); offset < size {
+			offsetField |= 1
+		}
+		headers := encodeIPHeader(source, destination, header.IPv6FragmentHeader, header.IPv6FragmentHeaderSize+len(fragment), 0)
+		headers = binary.BigEndian.AppendUint16(append(headers, uint8(protocol), 0), offsetField)
+		headers = binary.BigEndian.AppendUint32(headers, id)
+		s.link.device.WritePacket(stack.GSO{}, len(headers), [][]byte{headers, fragment})
+	}
+}
+
+// encodeIPHeader ignores id for IPv6.
+func encodeIPHeader(source, destination netip.Addr, protocol tcpip.TransportProtocolNumber, payloadSize int, id uint16) []byte {
+	if source.Is6() {
+		encoded := header.IPv6(make([]byte, header.IPv6MinimumSize))
+		encoded.Encode(&header.IPv6Fields{
+			PayloadLength: uint16(payloadSize), HopLimit: hopLimit, TransportProtocol: protocol, SrcAddr: toStackAddress(source), DstAddr: toStackAddress(destination),
+		})
+		return encoded
+	}
+	encoded := header.IPv4(make([]byte, header.IPv4MinimumSize, header.IPv4MinimumSize+header.UDPMinimumSize))
+	encoded.Encode(&header.IPv4Fields{
+		TotalLength: uint16(len(encoded) + payloadSize), ID: id, TTL: hopLimit, Protocol: uint8(protocol), SrcAddr: toStackAddress(source), DstAddr: toStackAddress(destination),
+	})
+	encoded.SetChecksum(^encoded.CalculateChecksum())
+	return encoded
+}
+
+func encodeUDPHeader(source, destination netip.AddrPort, payload []byte) []byte {
+	encoded, length := header.UDP(make([]byte, header.UDPMinimumSize)), uint16(header.UDPMinimumSize+len(payload))
+	encoded.Encode(&header.UDPFields{SrcPort: source.Port(), DstPort: destination.Port(), Length: length})
+	pseudoHeaderSum := header.PseudoHeaderChecksum(header.UDPProtocolNumber, toStackAddress(source.Addr()), toStackAddress(destination.Addr()), length)
+	// 0 means "no checksum". RFC 768 sends its equivalent.
+	encoded.SetChecksum(cmp.Or(^encoded.CalculateChecksum(checksum.Checksum(payload, pseudoHeaderSum)), 0xffff))
+	return encoded
 }

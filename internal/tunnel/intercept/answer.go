@@ -1,0 +1,185 @@
+package intercept
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"github.com/wirrin-logistics/holdfast/internal/config/address"
+)
+
+const (
+	// answerTTLSeconds bounds how long a cache hides a policy change.
+	answerTTLSeconds = 5
+	// searchDomain follows a single-label name for systemd-resolved, which sends no such name to a name server.
+	searchDomain = "single-label." + address.Zone
+)
+
+// addressTypes are the record types that lead a client to an address.
+// For a covered name only the tunnel answers them, because any other address would bypass it.
+var addressTypes = []uint16{dns.TypeA, dns.TypeAAAA, dns.TypeCNAME, dns.TypeHTTPS, dns.TypeSVCB, dns.TypeANY}
+
+// foldName also removes the backslashes that the zone file syntax puts before @ and ', which a service's name may hold.
+func foldName(name string) string { return address.FoldName(nameUnescaper.Replace(name)) }
+
+var nameUnescaper = strings.NewReplacer(`\@`, "@", `\'`, "'")
+
+func (t *Tunnel) isExcludedName(name string) bool {
+	_, isExcluded := t.excludedNames.Load(name)
+	return isExcluded
+}
+
+// isCoveredName falls back on the names of earlier runs while the services are unknown.
+func (t *Tunnel) isCoveredName(name string) bool {
+	if t.isExcludedName(name) {
+		return false
+	}
+	if table := t.table.Load(); table != nil {
+		return table.HasHost(address.Host{Name: name})
+	}
+	return t.names.HasName(name)
+}
+
+// listAddressRecords returns the records of a covered name for one of addressTypes.
+func (t *Tunnel) listAddressRecords(client netip.Addr, owner, name string, recordType uint16) []dns.RR {
+	if recordType != dns.TypeA && recordType != dns.TypeANY {
+		return nil
+	}
+	return []dns.RR{&dns.A{Hdr: newRecordHeader(owner, dns.TypeA), A: t.names.AssignAddress(client, name).AsSlice()}}
+}
+
+func newRecordHeader(owner string, recordType uint16) dns.RR_Header {
+	return dns.RR_Header{Name: owner, Rrtype: recordType, Class: dns.ClassINET, Ttl: answerTTLSeconds}
+}
+
+// answerLocally returns nil for a query that the system's name servers answer.
+func (t *Tunnel) answerLocally(client netip.Addr, query *dns.Msg) *dns.Msg {
+	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 {
+		return nil
+	}
+	question := query.Question[0]
+	name := foldName(question.Name)
+	isInZone := strings.HasSuffix("."+name, "."+address.Zone)
+	if label, isSearched := strings.CutSuffix(name, "."+searchDomain); isSearched && !strings.Contains(label, ".") && t.isCoveredName(label) {
+		name = label
+	}
+	reply := new(dns.Msg).SetReply(query)
+	reply.Authoritative = true
+	reply.RecursionAvailable = true
+	if query.IsEdns0() != nil {
+		reply.SetEdns0(dns.DefaultMsgSize, false)
+	}
+	switch reversed := parseReverseName(name); {
+	case t.isCoveredName(name) && (isInZone || slices.Contains(addressTypes, question.Qtype)):
+		reply.Answer = t.listAddressRecords(client, question.Name, name, question.Qtype)
+	case isInZone && t.table.Load() == nil:
+		reply.Rcode = dns.RcodeServerFailure
+	case isInZone:
+		reply.Rcode = dns.RcodeNameError
+	case t.options.Range.Contains(reversed):
+		if target := t.names.FindName(reversed); target == "" {
+			reply.Rcode = dns.RcodeNameError
+		} else if question.Qtype == dns.TypePTR {
+			reply.Answer = []dns.RR{&dns.PTR{Hdr: newRecordHeader(question.Name, dns.TypePTR), Ptr: dns.Fqdn(target)}}
+		}
+	default:
+		return nil
+	}
+	return reply
+}
+
+// parseReverseName returns an invalid address unless name is one in in-addr.arpa.
+func parseReverseName(name string) netip.Addr {
+	reversed, isReverse := strings.CutSuffix(name, ".in-addr.arpa")
+	if !isReverse {
+		return netip.Addr{}
+	}
+	octets := strings.Split(reversed, ".")
+	slices.Reverse(octets)
+	ip, _ := netip.ParseAddr(strings.Join(octets, "."))
+	return ip
+}
+
+// rewriteReply returns nil unless a name server's reply says something about a covered name that would bypass the tunnel:
+// its address as the target of a CNAME, SRV or MX record, an alias for it, or that it does not exist.
+func (t *Tunnel) rewriteReply(client netip.Addr, query *dns.Msg, encoded []byte) *dns.Msg {
+	reply := new(dns.Msg)
+	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 || reply.Unpack(encoded) != nil {
+		return nil
+	}
+	question := query.Question[0]
+	if t.isExcludedName(foldName(question.Name)) {
+		// Another program, such as `holdfast login`, is about to connect there.
+		t.ExcludeAddresses(listAddresses(reply.Answer)...)
+		return nil
+	}
+	isChanged := t.rewriteAnswer(client, question, reply)
+	var extra []dns.RR
+	for _, record := range reply.Extra {
+		header := record.Header()
+		if name := foldName(header.Name); slices.Contains(addressTypes, header.Rrtype) && t.isCoveredName(name) {
+			extra = append(extra, t.listAddressRecords(client, header.Name, name, header.Rrtype)...)
+			isChanged = true
+		} else {
+			extra = append(extra, record)
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	reply.Extra = dns.Dedup(extra, nil)
+	reply.AuthenticatedData = false
+	return reply
+}
+
+// rewriteAnswer ends the chain of CNAME records at its first covered name, and reports whether that changed reply.
+func (t *Tunnel) rewriteAnswer(client netip.Addr, question dns.Question, reply *dns.Msg) bool {
+	var chain []dns.RR
+	owner := question.Name
+	for !t.isCoveredName(foldName(owner)) {
+		alias := findAlias(reply.Answer, owner)
+		if alias == nil || len(chain) == len(reply.Answer) {
+			return false
+		}
+		chain, owner = append(chain, alias), alias.Target
+	}
+	if question.Qtype == dns.TypeCNAME {
+		return false
+	}
+	if slices.Contains(addressTypes, question.Qtype) {
+		chain = append(chain, t.listAddressRecords(client, owner, foldName(owner), question.Qtype)...)
+	} else if findAlias(reply.Answer, owner) == nil && reply.Rcode != dns.RcodeNameError {
+		return false
+	} else {
+		for _, record := range reply.Answer {
+			if record.Header().Rrtype == question.Qtype {
+				record.Header().Name = owner
+				chain = append(chain, record)
+			}
+		}
+	}
+	reply.Answer, reply.Ns, reply.Rcode = chain, nil, dns.RcodeSuccess
+	return true
+}
+
+func findAlias(records []dns.RR, owner string) *dns.CNAME {
+	for _, record := range records {
+		if alias, ok := record.(*dns.CNAME); ok && strings.EqualFold(alias.Hdr.Name, owner) {
+			return alias
+		}
+	}
+	return nil
+}
+
+func listAddresses(records []dns.RR) (addresses []netip.Addr) {
+	for _, record := range records {
+		if recordType := record.Header().Rrtype; recordType == dns.TypeA || recordType == dns.TypeAAAA {
+			if ip, err := netip.ParseAddr(dns.Field(record, 1)); err == nil {
+				addresses = append(addresses, ip)
+			}
+		}
+	}
+	return addresses
+}

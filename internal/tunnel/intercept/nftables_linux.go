@@ -1,0 +1,126 @@
+package intercept
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// statement is a match or an action of an nftables rule. Each uses the register afresh.
+type statement []expr.Any
+
+const register = unix.NFT_REG_1
+
+// ipVersion describes an address family to nftables.
+type ipVersion struct {
+	protocol                        byte
+	addressType                     nftables.SetDatatype
+	sourceOffset, destinationOffset uint32
+}
+
+var (
+	ipVersion4 = ipVersion{unix.NFPROTO_IPV4, nftables.TypeIPAddr, 12, 16}
+	ipVersion6 = ipVersion{unix.NFPROTO_IPV6, nftables.TypeIP6Addr, 8, 24}
+)
+
+func getIPVersion(ip netip.Addr) ipVersion {
+	if ip.Is4() {
+		return ipVersion4
+	}
+	return ipVersion6
+}
+
+func (v ipVersion) loadAddress(offset uint32) statement {
+	return append(loadMeta(expr.MetaKeyNFPROTO).equals(v.protocol),
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: v.addressType.Bytes})
+}
+
+func matchSource(ip netip.Addr) statement {
+	version := getIPVersion(ip)
+	return version.loadAddress(version.sourceOffset).equals(ip.AsSlice()...)
+}
+
+func matchDestination(ip netip.Addr) statement {
+	version := getIPVersion(ip)
+	return version.loadAddress(version.destinationOffset).equals(ip.AsSlice()...)
+}
+
+func matchProtocol(protocol byte) statement { return loadMeta(expr.MetaKeyL4PROTO).equals(protocol) }
+
+func loadMeta(key expr.MetaKey) statement { return statement{&expr.Meta{Key: key, Register: register}} }
+
+func loadConntrack(key expr.CtKey) statement {
+	return statement{&expr.Ct{Key: key, Register: register}}
+}
+
+func loadTransportBytes(offset, length uint32) statement {
+	return statement{&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: offset, Len: length}}
+}
+
+func (s statement) compare(operator expr.CmpOp, value []byte) statement {
+	return append(slices.Clip(s), &expr.Cmp{Op: operator, Register: register, Data: value})
+}
+
+func (s statement) equals(value ...byte) statement { return s.compare(expr.CmpOpEq, value) }
+
+// transform replaces the loaded value by value&mask ^ xor.
+func (s statement) transform(mask, xor []byte) statement {
+	return append(slices.Clip(s), &expr.Bitwise{SourceRegister: register, DestRegister: register, Len: uint32(len(mask)), Mask: mask, Xor: xor})
+}
+
+// hasBits matches a loaded 32-bit value for which value&mask == expected.
+func (s statement) hasBits(mask, expected uint32) statement {
+	return s.transform(encodeNative(mask), encodeNative(0)).equals(encodeNative(expected)...)
+}
+
+// setPacketMark replaces the bits of mask by those of value.
+func setPacketMark(mask, value uint32) statement {
+	return append(loadMeta(expr.MetaKeyMARK).transform(encodeNative(^mask), encodeNative(value)),
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: register, SourceRegister: true})
+}
+
+func setConnectionMark(bit uint32) statement {
+	return append(loadConntrack(expr.CtKeyMARK).transform(encodeNative(^bit), encodeNative(bit)),
+		&expr.Ct{Key: expr.CtKeyMARK, Register: register, SourceRegister: true})
+}
+
+func applyVerdict(kind expr.VerdictKind) statement { return statement{&expr.Verdict{Kind: kind}} }
+
+func encodeNative(value uint32) []byte { return binary.NativeEndian.AppendUint32(nil, value) }
+
+func encodePort(port uint16) []byte { return binary.BigEndian.AppendUint16(nil, port) }
+
+// ruleChain is a chain with its rules.
+type ruleChain struct {
+	nftables.Chain
+	rules []statement
+}
+
+func newBaseChain(name string, chainType nftables.ChainType, hook *nftables.ChainHook, priority nftables.ChainPriority) *ruleChain {
+	return &ruleChain{Chain: nftables.Chain{Name: name, Type: chainType, Hooknum: hook, Priority: &priority}}
+}
+
+func (c *ruleChain) addRule(statements ...statement) {
+	c.rules = append(c.rules, slices.Concat(statements...))
+}
+
+// queueDeletion deletes table in the connection's next transaction, whether or not it exists.
+func queueDeletion(conn *nftables.Conn, table *nftables.Table) {
+	conn.AddTable(table)
+	conn.DelTable(table)
+}
+
+// queueChains adds chains in the connection's next transaction. A chain must follow those that it jumps to.
+func queueChains(conn *nftables.Conn, table *nftables.Table, chains []*ruleChain) {
+	for _, chain := range chains {
+		chain.Table = table
+		conn.AddChain(&chain.Chain)
+		for _, rule := range chain.rules {
+			conn.AddRule(&nftables.Rule{Table: table, Chain: &chain.Chain, Exprs: rule})
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package intercept
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// redirectPriority precedes other programs' destination NAT, such as Docker's for its name server.
+const redirectPriority = -110
+
+// redirectTable brings the tunnel the UDP queries that are addressed to the system's name servers.
+//
+// So those servers can stay in resolv.conf, where they serve after a power loss, although musl asks all of them
+// at once. The kernel lets no other process change this table, and deletes it when the process ends.
+type redirectTable struct {
+	options Options
+	// conn owns the table. It is nil before the first Set.
+	conn      *nftables.Conn
+	redirects []redirect
+}
+
+// Set replaces the table's content.
+func (r *redirectTable) Set(redirects []redirect) (err error) {
+	if slices.Equal(redirects, r.redirects) {
+		return nil
+	}
+	if r.conn == nil {
+		if r.conn, err = nftables.New(nftables.AsLasting()); err != nil {
+			return err
+		}
+	}
+	table := newFirewallTable(r.options.Interface + "/dns")
+	table.Flags = nftables.TableFlagOwner
+	queueDeletion(r.conn, table)
+	r.conn.AddTable(table)
+	queueChains(r.conn, table, r.buildChains(redirects))
+	if err := r.conn.Flush(); err != nil {
+		return fmt.Errorf("redirect DNS queries with nftables: %w", err)
+	}
+	r.redirects = redirects
+	deleteRedirectedFlows()
+	return nil
+}
+
+func (r *redirectTable) buildChains(redirects []redirect) []*ruleChain {
+	const destinationPortOffset, portRegister = 2, unix.NFT_REG_2
+	output := newBaseChain("output", nftables.ChainTypeNAT, nftables.ChainHookOutput, redirectPriority)
+	output.addRule(loadMeta(expr.MetaKeyMARK).hasBits(forwardedQueryMark, forwardedQueryMark), applyVerdict(expr.VerdictAccept))
+	// A container has a copy of resolv.conf, and its queries are forwarded.
+	prerouting := newBaseChain("prerouting", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, redirectPriority)
+	for _, entry := range redirects {
+		isQuery := slices.Concat(matchDestination(entry.server.Addr()), matchProtocol(unix.IPPROTO_UDP),
+			loadTransportBytes(destinationPortOffset, 2).equals(encodePort(entry.server.Port())...))
+		addTranslation := func(chain *ruleChain, target netip.AddrPort) {
+			chain.addRule(isQuery, setConnectionMark(redirectedMark), statement{
+				&expr.Immediate{Register: register, Data: target.Addr().AsSlice()},
+				&expr.Immediate{Register: portRegister, Data: encodePort(target.Port())},
+				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(getIPVersion(target.Addr()).protocol), RegAddrMin: register, RegProtoMin: portRegister},
+			})
+		}
+		addTranslation(output, entry.localTarget)
+		if entry.forwardedTarget.IsValid() {
+			addTranslation(prerouting, entry.forwardedTarget)
+		}
+	}
+	return []*ruleChain{output, prerouting}
+}
+
+func (r *redirectTable) Close() error {
+	if r.conn == nil {
+		return nil
+	}
+	return errors.Join(r.Set(nil), r.conn.CloseLasting())
+}
+
+// deleteRedirectedFlows keeps a resolver that reuses its socket from being translated to a closed port.
+// It has no effect on a kernel without conntrack, which has no such flows.
+func deleteRedirectedFlows() {
+	for _, family := range []netlink.InetFamily{unix.AF_INET, unix.AF_INET6} {
+		_, _ = netlink.ConntrackDeleteFilters(netlink.ConntrackTable, family, redirectedFlowFilter{})
+	}
+}
+
+type redirectedFlowFilter struct{}
+
+// MatchConntrackFlow implements netlink.CustomConntrackFilter.
+func (redirectedFlowFilter) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
+	return flow.Mark&redirectedMark != 0 && flow.Forward.DstPort == dnsPort
+}
+
+// markForwardedQuery exempts a socket from redirection. It needs CAP_NET_ADMIN, without which nothing is redirected.
+func markForwardedQuery(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, forwardedQueryMark)
+}

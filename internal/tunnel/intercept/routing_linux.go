@@ -1,0 +1,189 @@
+package intercept
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// routingTable holds the routes of all tunnels on a machine. Each covered prefix has two: one to
+// the device, and behind it an unreachable route, which stays when the device is down or gone.
+const routingTable = 18502
+
+// The priorities of the routing rules, which all tunnels share. See journal/tunnel-fail-closed.md.
+const (
+	replyPriority = 5190 + iota
+	outboundPriority
+	sourcePriority
+	boundSocketPriority
+	lookupPriority
+	skipTargetPriority
+	// lastResortPriority follows the main table.
+	lastResortPriority = 32770
+)
+
+// getMetrics returns the metrics that identify an interface's routes, also after the interface has gone.
+func getMetrics(interfaceName string) (deviceMetric, unreachableMetric int) {
+	const metricCount = 1 << 29
+	deviceMetric = 1 + int(crc32.ChecksumIEEE([]byte(interfaceName))%metricCount)
+	return deviceMetric, deviceMetric + metricCount
+}
+
+type routeKey struct {
+	prefix netip.Prefix
+	metric int
+}
+
+func listRoutes() (map[routeKey]netlink.Route, error) {
+	routes := map[routeKey]netlink.Route{}
+	err := netlink.RouteListFilteredIter(netlink.FAMILY_ALL, &netlink.Route{Table: routingTable}, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
+		if prefix, err := netip.ParsePrefix(route.Dst.String()); err == nil {
+			routes[routeKey{prefix, route.Priority}] = route
+		}
+		return true
+	})
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("list the routes of table=%d: %w", routingTable, err)
+	}
+	return routes, nil
+}
+
+func listBlockedPrefixes(interfaceName string) (prefixes []netip.Prefix, err error) {
+	_, unreachableMetric := getMetrics(interfaceName)
+	routes, err := listRoutes()
+	for key := range routes {
+		if key.metric == unreachableMetric {
+			prefixes = append(prefixes, key.prefix)
+		}
+	}
+	return prefixes, err
+}
+
+// reconcileRoutes adds before it deletes, so that no packet of a remaining service takes the default route meanwhile.
+// The routes have universal scope, so the kernel never takes one for the link to another route's gateway.
+func reconcileRoutes(interfaceName string, linkIndex int, prefixes []netip.Prefix) error {
+	deviceMetric, unreachableMetric := getMetrics(interfaceName)
+	surplus, err := listRoutes()
+	if err != nil {
+		return err
+	}
+	for _, prefix := range prefixes {
+		for _, route := range []netlink.Route{
+			{Type: unix.RTN_UNICAST, Priority: deviceMetric, LinkIndex: linkIndex}, {Type: unix.RTN_UNREACHABLE, Priority: unreachableMetric},
+		} {
+			key := routeKey{prefix, route.Priority}
+			actual := surplus[key]
+			delete(surplus, key)
+			if actual.Type == route.Type && (route.LinkIndex == 0 || actual.LinkIndex == route.LinkIndex) {
+				continue
+			}
+			route.Table, route.Dst = routingTable, toIPNet(prefix)
+			if addError := netlink.RouteReplace(&route); addError != nil {
+				err = cmp.Or(err, fmt.Errorf("add route=%s: %w", prefix, addError))
+			}
+		}
+	}
+	for key, route := range surplus {
+		if key.metric != deviceMetric && key.metric != unreachableMetric {
+			continue
+		}
+		deleted := &netlink.Route{Table: routingTable, Dst: route.Dst, Priority: key.metric, Type: route.Type, Scope: route.Scope}
+		if deleteError := ignoreErrno(netlink.RouteDel(deleted), unix.ESRCH); deleteError != nil {
+			err = cmp.Or(err, fmt.Errorf("delete route=%s: %w", key.prefix, deleteError))
+		}
+	}
+	return err
+}
+
+// reconcileRules sends packets to routingTable, in the address family of each of the device's addresses.
+//
+// A local socket that has another address skips the table, because the kernel routes a SYN-ACK, and checks
+// the reverse path of a SYN, before the firewall sees either. The firewall then marks those of its packets
+// that are not replies. Without a firewall there is no such exception.
+func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) {
+	for _, deviceAddress := range deviceAddresses {
+		newRule := func(priority int, source netip.Prefix, mark uint32) *netlink.Rule {
+			rule := netlink.NewRule()
+			rule.Priority, rule.Family = priority, nl.GetIPFamily(deviceAddress.AsSlice())
+			if source.IsValid() {
+				rule.Src = toIPNet(source)
+			}
+			if mark != 0 {
+				rule.Mark, rule.Mask = mark, &mark
+			}
+			switch priority {
+			case skipTargetPriority:
+				rule.Type = nl.FR_ACT_NOP
+			case boundSocketPriority:
+				rule.IifName, rule.Goto = "lo", skipTargetPriority
+			case replyPriority:
+				rule.Goto = skipTargetPriority
+			default:
+				rule.Table = routingTable
+			}
+			return rule
+		}
+		var anySource netip.Prefix
+		rules := []*netlink.Rule{
+			newRule(lookupPriority, anySource, 0), newRule(lastResortPriority, anySource, 0), newRule(skipTargetPriority, anySource, 0),
+			newRule(outboundPriority, anySource, outboundMark), newRule(sourcePriority, toHostPrefix(deviceAddress), 0),
+		}
+		exceptions := []*netlink.Rule{newRule(replyPriority, anySource, replyMark)}
+		if deviceAddress.Is4() {
+			// An IPv4 socket that has no address yet has the source 0.0.0.0.
+			rules = append(rules, newRule(sourcePriority, toHostPrefix(netip.IPv4Unspecified()), 0))
+			exceptions = append(exceptions, newRule(boundSocketPriority, anySource, 0))
+		} else {
+			// An IPv6 socket that has no address yet matches no prefix but ::/0.
+			for _, half := range []string{"::/1", "8000::/1"} {
+				exceptions = append(exceptions, newRule(boundSocketPriority, netip.MustParsePrefix(half), 0))
+			}
+		}
+		if hasFirewall {
+			rules = append(rules, exceptions...)
+		} else {
+			for _, rule := range exceptions {
+				err = cmp.Or(err, ignoreErrno(netlink.RuleDel(rule), unix.ENOENT))
+			}
+		}
+		for _, rule := range rules {
+			err = cmp.Or(err, ignoreErrno(netlink.RuleAdd(rule), unix.EEXIST))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("set the routing rules of table=%d: %w", routingTable, err)
+	}
+	return nil
+}
+
+// removeRoutes also removes the rules, unless another tunnel has routes.
+func removeRoutes(interfaceName string) error {
+	if err := reconcileRoutes(interfaceName, 0, nil); err != nil {
+		return err
+	}
+	if remaining, err := listRoutes(); err != nil || len(remaining) > 0 {
+		return err
+	}
+	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
+		rules, err := netlink.RuleList(family)
+		if err != nil {
+			return fmt.Errorf("list the routing rules: %w", err)
+		}
+		for _, rule := range rules {
+			isSkipTarget := rule.Priority == skipTargetPriority && rule.Table == 0
+			if rule.Table != routingTable && rule.Goto != skipTargetPriority && !isSkipTarget {
+				continue
+			}
+			if err := netlink.RuleDel(&rule); err != nil {
+				return fmt.Errorf("delete the routing rule with priority=%d: %w", rule.Priority, err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package intercept
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestStartWithoutRouterCoversSavedServices(t *testing.T) {
+	const versionOne = `{"version":1,"services":[{"name":"wms","addresses":["wms.example","10.20.0.0/24","10.21.0.0/24"],"ports":["tcp/80"]}]}`
+	for _, testCase := range []struct{ name, content, kernelRoutes, expectedRoutes string }{
+		{"after a reboot", versionOne, "", "[10.20.0.0/24 10.21.0.0/24 198.18.0.0/15]"},
+		{"keeps the last run's exclusions", versionOne, "10.20.0.0/25", "[10.20.0.0/25 10.21.0.0/24 198.18.0.0/15]"},
+		{"with a damaged file", versionOne[:20], "10.20.0.0/24", "[10.20.0.0/24 198.18.0.0/15]"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			options := Options{Range: DefaultRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}
+			if err := os.WriteFile(options.ServicesFile, []byte(testCase.content), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			system := &fakeSystem{routes: parsePrefixes(testCase.kernelRoutes)}
+			started := newTunnel(options, nil, system)
+			if routes := fmt.Sprint(system.routes); routes != testCase.expectedRoutes {
+				t.Errorf("routes = %s, expected %s", routes, testCase.expectedRoutes)
+			}
+			if isCovered := started.isCoveredName("wms.example"); isCovered != (testCase.content == versionOne) {
+				t.Errorf("wms.example is covered: %t", isCovered)
+			}
+		})
+	}
+}
+
+func TestStandbyGatewayKnowsExactNames(t *testing.T) {
+	// 100 names in 256 addresses collide often.
+	var services []Service
+	for index := range 50 {
+		services = append(services, Service{Name: fmt.Sprint("printer-", index), Addresses: []string{fmt.Sprintf("Printer-%d.example", index)}})
+	}
+	startGateway := func() *Tunnel {
+		gateway := newTunnel(Options{Range: smallRange, ServicesFile: filepath.Join(t.TempDir(), "services"), Logger: discardLogger}, nil, &fakeSystem{})
+		gateway.SetServices(services)
+		return gateway
+	}
+	active, standby := startGateway(), startGateway()
+	for index := len(services) - 1; index >= 0; index-- {
+		for _, domain := range []string{".example", ".holdfast.internal"} {
+			ip := active.names.AssignAddress(netip.Addr{}, services[index].Name+domain)
+			if route, _ := standby.findRoute("tcp", netip.AddrPortFrom(ip, 80)); route.Service != services[index].Name {
+				t.Errorf("the standby routes %s to service=%q, expected %q", ip, route.Service, services[index].Name)
+			}
+		}
+	}
+}
