@@ -4561,9 +4561,12 @@ type EndedCircuit struct {
 	SentBytes     uint64 `protobuf:"varint,4,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	ReceivedBytes uint64 `protobuf:"varint,5,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// UNSPECIFIED if the client ended it.
-	Reason        v1.ErrorCode `protobuf:"varint,6,opt,name=reason,proto3,enum=holdfast.v1.ErrorCode" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason v1.ErrorCode `protobuf:"varint,6,opt,name=reason,proto3,enum=holdfast.v1.ErrorCode" json:"reason,omitempty"`
+	// Set for a circuit of an earlier start of the router. circuit.sequence is then 0.
+	EarlierIncarnation uint64 `protobuf:"fixed64,40,opt,name=earlier_incarnation,json=earlierIncarnation,proto3" json:"earlier_incarnation,omitempty"`
+	EarlierSequence    uint64 `protobuf:"varint,41,opt,name=earlier_sequence,json=earlierSequence,proto3" json:"earlier_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EndedCircuit) Reset() {
@@ -4638,6 +4641,20 @@ func (x *EndedCircuit) GetReason() v1.ErrorCode {
 	return v1.ErrorCode(0)
 }
 
+func (x *EndedCircuit) GetEarlierIncarnation() uint64 {
+	if x != nil {
+		return x.EarlierIncarnation
+	}
+	return 0
+}
+
+func (x *EndedCircuit) GetEarlierSequence() uint64 {
+	if x != nil {
+		return x.EarlierSequence
+	}
+	return 0
+}
+
 // CircuitReport keeps the owner's records equal to the ingress's circuits. One
 // controller owns all circuits of an ingress at one epoch. The receiver becomes
 // that owner: it deletes records of a lesser epoch, and authorizes each record again.
@@ -4651,7 +4668,9 @@ type CircuitReport struct {
 	// Wrapping sum of protocol.HashCircuit over the records that the owner now holds.
 	Digest uint64 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Ended circuits that the ingress could not keep for the access log since its last report.
-	DroppedCount  uint64 `protobuf:"varint,5,opt,name=dropped_count,json=droppedCount,proto3" json:"dropped_count,omitempty"`
+	DroppedCount uint64 `protobuf:"varint,5,opt,name=dropped_count,json=droppedCount,proto3" json:"dropped_count,omitempty"`
+	// An earlier start of the router ended without reporting or saving its last circuits.
+	HasCrashed    bool `protobuf:"varint,40,opt,name=has_crashed,json=hasCrashed,proto3" json:"has_crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4719,6 +4738,13 @@ func (x *CircuitReport) GetDroppedCount() uint64 {
 		return x.DroppedCount
 	}
 	return 0
+}
+
+func (x *CircuitReport) GetHasCrashed() bool {
+	if x != nil {
+		return x.HasCrashed
+	}
+	return false
 }
 
 type CircuitReply struct {
@@ -5471,7 +5497,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\fopened_at_ms\x18\x05 \x01(\x03R\n" +
 	"openedAtMs\x12%\n" +
 	"\x0esource_address\x18\x06 \x01(\tR\rsourceAddress\x12(\n" +
-	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeatedJ\x04\b\x02\x10\x03\"\x8e\x02\n" +
+	"\x10is_open_repeated\x18\a \x01(\bR\x0eisOpenRepeatedJ\x04\b\x02\x10\x03\"\xea\x02\n" +
 	"\fEndedCircuit\x129\n" +
 	"\acircuit\x18\x01 \x01(\v2\x1f.holdfast.wire.v1.CircuitRecordR\acircuit\x12,\n" +
 	"\x12is_open_unreported\x18\x02 \x01(\bR\x10isOpenUnreported\x12\x1f\n" +
@@ -5480,13 +5506,17 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"sent_bytes\x18\x04 \x01(\x04R\tsentBytes\x12%\n" +
 	"\x0ereceived_bytes\x18\x05 \x01(\x04R\rreceivedBytes\x12.\n" +
-	"\x06reason\x18\x06 \x01(\x0e2\x16.holdfast.v1.ErrorCodeR\x06reason\"\xd5\x01\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x16.holdfast.v1.ErrorCodeR\x06reason\x12/\n" +
+	"\x13earlier_incarnation\x18( \x01(\x06R\x12earlierIncarnation\x12)\n" +
+	"\x10earlier_sequence\x18) \x01(\x04R\x0fearlierSequence\"\xf6\x01\n" +
 	"\rCircuitReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12;\n" +
 	"\bcircuits\x18\x02 \x03(\v2\x1f.holdfast.wire.v1.CircuitRecordR\bcircuits\x124\n" +
 	"\x05ended\x18\x03 \x03(\v2\x1e.holdfast.wire.v1.EndedCircuitR\x05ended\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12#\n" +
-	"\rdropped_count\x18\x05 \x01(\x04R\fdroppedCount\"h\n" +
+	"\rdropped_count\x18\x05 \x01(\x04R\fdroppedCount\x12\x1f\n" +
+	"\vhas_crashed\x18( \x01(\bR\n" +
+	"hasCrashed\"h\n" +
 	"\fCircuitReply\x12&\n" +
 	"\x0fis_digest_wrong\x18\x01 \x01(\bR\risDigestWrong\x120\n" +
 	"\x06revoke\x18\x02 \x01(\v2\x18.holdfast.wire.v1.RevokeR\x06revoke\"\x89\x01\n" +

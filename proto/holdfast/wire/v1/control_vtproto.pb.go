@@ -1743,6 +1743,8 @@ func (m *EndedCircuit) CloneVT() *EndedCircuit {
 	r.SentBytes = m.SentBytes
 	r.ReceivedBytes = m.ReceivedBytes
 	r.Reason = m.Reason
+	r.EarlierIncarnation = m.EarlierIncarnation
+	r.EarlierSequence = m.EarlierSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1762,6 +1764,7 @@ func (m *CircuitReport) CloneVT() *CircuitReport {
 	r.Epoch = m.Epoch
 	r.Digest = m.Digest
 	r.DroppedCount = m.DroppedCount
+	r.HasCrashed = m.HasCrashed
 	if rhs := m.Circuits; rhs != nil {
 		tmpContainer := make([]*CircuitRecord, len(rhs))
 		for k, v := range rhs {
@@ -4889,6 +4892,12 @@ func (this *EndedCircuit) EqualVT(that *EndedCircuit) bool {
 	if this.Reason != that.Reason {
 		return false
 	}
+	if this.EarlierIncarnation != that.EarlierIncarnation {
+		return false
+	}
+	if this.EarlierSequence != that.EarlierSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4946,6 +4955,9 @@ func (this *CircuitReport) EqualVT(that *CircuitReport) bool {
 		return false
 	}
 	if this.DroppedCount != that.DroppedCount {
+		return false
+	}
+	if this.HasCrashed != that.HasCrashed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9785,6 +9797,21 @@ func (m *EndedCircuit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.EarlierIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlierIncarnation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Reason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
 		i--
@@ -9857,6 +9884,18 @@ func (m *CircuitReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasCrashed {
+		i--
+		if m.HasCrashed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DroppedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedCount))
@@ -12282,6 +12321,12 @@ func (m *EndedCircuit) SizeVT() (n int) {
 	if m.Reason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
 	}
+	if m.EarlierIncarnation != 0 {
+		n += 10
+	}
+	if m.EarlierSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12312,6 +12357,9 @@ func (m *CircuitReport) SizeVT() (n int) {
 	}
 	if m.DroppedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedCount))
+	}
+	if m.HasCrashed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23734,6 +23782,35 @@ func (m *EndedCircuit) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierIncarnation", wireType)
+			}
+			m.EarlierIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSequence", wireType)
+			}
+			m.EarlierSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23909,6 +23986,26 @@ func (m *CircuitReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCrashed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCrashed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

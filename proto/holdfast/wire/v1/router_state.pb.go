@@ -31,6 +31,8 @@ type RouterState struct {
 	ClusterEpoch  *ClusterEpoch          `protobuf:"bytes,4,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
 	Config        *RouterConfig          `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	DiskCounters  []*DiskCounter         `protobuf:"bytes,6,rep,name=disk_counters,json=diskCounters,proto3" json:"disk_counters,omitempty"`
+	// What the next start must report for the access log. It has has_crashed while the router runs.
+	Backlog       *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,11 +109,18 @@ func (x *RouterState) GetDiskCounters() []*DiskCounter {
 	return nil
 }
 
+func (x *RouterState) GetBacklog() *CircuitReport {
+	if x != nil {
+		return x.Backlog
+	}
+	return nil
+}
+
 var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xb1\x02\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xec\x02\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -119,7 +128,8 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\trouter_id\x18\x03 \x01(\rR\brouterId\x12C\n" +
 	"\rcluster_epoch\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x126\n" +
 	"\x06config\x18\x05 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigR\x06config\x12B\n" +
-	"\rdisk_counters\x18\x06 \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\fdiskCountersBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\rdisk_counters\x18\x06 \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\fdiskCounters\x129\n" +
+	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklogBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_router_state_proto_rawDescOnce sync.Once
@@ -135,20 +145,22 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 
 var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
-	(*RouterState)(nil),  // 0: holdfast.wire.v1.RouterState
-	(*ClusterEpoch)(nil), // 1: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil), // 2: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),  // 3: holdfast.wire.v1.DiskCounter
+	(*RouterState)(nil),   // 0: holdfast.wire.v1.RouterState
+	(*ClusterEpoch)(nil),  // 1: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),  // 2: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),   // 3: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil), // 4: holdfast.wire.v1.CircuitReport
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
 	1, // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
 	2, // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
 	3, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }

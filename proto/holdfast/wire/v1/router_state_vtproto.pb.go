@@ -29,6 +29,7 @@ func (m *RouterState) CloneVT() *RouterState {
 	r.RouterId = m.RouterId
 	r.ClusterEpoch = m.ClusterEpoch.CloneVT()
 	r.Config = m.Config.CloneVT()
+	r.Backlog = m.Backlog.CloneVT()
 	if rhs := m.DiskCounters; rhs != nil {
 		tmpContainer := make([]*DiskCounter, len(rhs))
 		for k, v := range rhs {
@@ -85,6 +86,9 @@ func (this *RouterState) EqualVT(that *RouterState) bool {
 			}
 		}
 	}
+	if !this.Backlog.EqualVT(that.Backlog) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -124,6 +128,18 @@ func (m *RouterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backlog != nil {
+		size, err := m.Backlog.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.DiskCounters) > 0 {
 		for iNdEx := len(m.DiskCounters) - 1; iNdEx >= 0; iNdEx-- {
@@ -206,6 +222,10 @@ func (m *RouterState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Backlog != nil {
+		l = m.Backlog.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -421,6 +441,42 @@ func (m *RouterState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DiskCounters = append(m.DiskCounters, &DiskCounter{})
 			if err := m.DiskCounters[len(m.DiskCounters)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Backlog == nil {
+				m.Backlog = &CircuitReport{}
+			}
+			if err := m.Backlog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
