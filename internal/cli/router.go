@@ -54,7 +54,7 @@ func (a *application) runRouter(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	defer running.Close()
+	defer func() { _ = running.Shutdown() }()
 	if config.MetricsAddress == "" {
 		<-ctx.Done()
 		return nil

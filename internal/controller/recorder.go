@@ -23,8 +23,9 @@ import (
 
 // Names in the data directory.
 const (
-	accessLogName = "access-log"
-	presenceName  = "presence"
+	accessLogName    = "access-log"
+	presenceName     = "presence"
+	deletedNamesName = "deleted-names"
 )
 
 // recorder is the gateway.Observer that feeds presence and the audit log.
@@ -56,7 +57,12 @@ func (c *Controller) startRecorder() error {
 	}
 	file := presence.File{Path: filepath.Join(config.DataDirectory, presenceName), ClusterID: c.options.Credentials.ClusterID, Logger: logger}
 	c.recorder.devices.Load(file)
-	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) })
+	namesPath := filepath.Join(config.DataDirectory, deletedNamesName)
+	if err := log.LoadNames(namesPath, c.store.Current()); err != nil {
+		logger.Error("the access log will name objects that were deleted before this start by their IDs", "error", err)
+	}
+	c.startDiskWorkers(log.RunWriters, func(ctx context.Context) { c.recorder.devices.Run(ctx, file) },
+		func(ctx context.Context) { log.FollowDeletions(ctx, c.store, namesPath, logger) })
 	return nil
 }
 
@@ -134,6 +140,9 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 	}
 	if !r.audit.HasReceiver(event.Kind) {
 		return
+	}
+	if event.DeletedIdentity != 0 {
+		event.Identity = r.audit.FindName(r.store.Current(), apiv1.Kind_KIND_IDENTITY, uint32(event.DeletedIdentity))
 	}
 	detail := event.Operation
 	if event.Identity != "" && event.Router != "" {

@@ -186,17 +186,19 @@ func appendChunk(buffer, records []byte) []byte {
 	return append(buffer, records...)
 }
 
-// decodeChunks returns the records of an open segment's file, up to a chunk that a crash has torn.
-func decodeChunks(content []byte) (records []byte, err error) {
+// decodeChunks returns the records of an open segment's file, up to a chunk that is torn or
+// damaged, and the number of bytes that hold them.
+func decodeChunks(content []byte) (records []byte, intactSize int, err error) {
 	var start preamble
 	size, err := binary.Decode(content, binary.LittleEndian, &start)
 	if err != nil || start == (preamble{}) {
-		return nil, nil //nolint:nilerr // A crash preceded the first sync.
+		return nil, 0, nil //nolint:nilerr // A crash preceded the first sync.
 	}
 	if err := start.check(); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	for rest := content[size:]; len(rest) >= chunkHeaderSize; {
+	rest := content[size:]
+	for len(rest) >= chunkHeaderSize {
 		end := chunkHeaderSize + int64(binary.LittleEndian.Uint32(rest))
 		if end > int64(len(rest)) || crc32.ChecksumIEEE(rest[chunkHeaderSize:end]) != binary.LittleEndian.Uint32(rest[4:]) {
 			break
@@ -204,5 +206,5 @@ func decodeChunks(content []byte) (records []byte, err error) {
 		records = append(records, rest[chunkHeaderSize:end]...)
 		rest = rest[end:]
 	}
-	return records, nil
+	return records, len(content) - len(rest), nil
 }

@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,12 @@ const (
 	sealedSuffix    = ".segment"
 	openSuffix      = ".open"
 	temporarySuffix = ".tmp"
+	// damagedSuffix marks an open segment that could be read only in part. It is left to the operator.
+	damagedSuffix = ".damaged"
+	// Two empty files tell a gap: Open creates openedName, and deletes closedName, which Close creates if it has saved
+	// every record. A start therefore needs no free space to mark its run as incomplete.
+	openedName = "opened"
+	closedName = "closed"
 	// minSegmentCount bounds the share of the log that one deletion removes.
 	minSegmentCount = 8
 	// minFreeSize is the free space that a growing log leaves to consensus, which shares the disk.
@@ -39,16 +46,27 @@ type sealedSegment struct {
 	summary summary
 }
 
-// Store allows one goroutine to call Append, Sync and Close, while any others search.
+// filePosition is the end of a chunk, in bytes of records and of the file.
+type filePosition struct {
+	recordSize, fileSize int
+}
+
+// Store never deletes or truncates a file to recover from an error. It allows one goroutine to call Append, Sync and Close, while any others search.
 type Store struct {
 	options     Options
 	segmentSize int
-	// file is nil until the open segment has records, and after a failed write.
+	// file is nil until the open segment is first written.
 	file vfs.File
-	// isDirty and isFileNew say that the file, and its directory entry, need a sync.
-	isDirty, isFileNew bool
+	// written is how much of the open segment the file holds, and synced how much of that survives a power loss.
+	written, synced filePosition
+	// isFileNew says that the file's directory entry needs a sync.
+	isFileNew bool
+	// hasGap says that Open found records missing.
+	hasGap bool
 	// isFailing says that the last operation on the disk failed.
 	isFailing bool
+	// lowDiskLimit is 0 unless the disk has less than minFreeSize.
+	lowDiskLimit int64
 	// buffer holds the content of one write.
 	buffer []byte
 
@@ -86,8 +104,25 @@ func Open(options Options) (*Store, error) {
 			_ = options.FS.Remove(s.joinPath(number, suffix))
 		}
 	}
-	s.deleteOldest()
+	s.deleteOldest(0)
+	if slices.Contains(names, closedName) {
+		s.reportError(options.FS.Remove(options.FS.PathJoin(options.Directory, closedName)))
+	} else if slices.Contains(names, openedName) {
+		s.hasGap = true
+	}
+	s.reportError(s.createMarker(openedName))
 	return s, nil
+}
+
+// HasGap reports whether records are missing that the store held before Open, because of a crash or of its disk.
+func (s *Store) HasGap() bool { return s.hasGap }
+
+func (s *Store) createMarker(name string) error {
+	file, err := s.options.FS.OpenReadWrite(s.options.FS.PathJoin(s.options.Directory, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), s.syncDirectory())
 }
 
 func formatName(number uint64, suffix string) string { return fmt.Sprintf("%012d%s", number, suffix) }
@@ -109,6 +144,7 @@ func (s *Store) readFile(path string, read func(vfs.File) error) error {
 }
 
 func (s *Store) loadSealed(number uint64) {
+	s.skipOpen()
 	// An unreadable segment takes the position of its predecessor in time.
 	earlierMs := s.open.summary.EarlierTimeMs
 	segment := sealedSegment{number: number, summary: summary{MinTimeMs: earlierMs, MaxTimeMs: earlierMs, MaxSequence: s.open.summary.MaxSequence + 1}}
@@ -130,29 +166,45 @@ func (s *Store) loadSealed(number uint64) {
 	s.advanceSegment(&segment)
 }
 
+// recoverOpen continues the open segment if it cannot be sealed.
 func (s *Store) recoverOpen(number uint64) {
+	s.skipOpen()
 	s.openNumber = number
+	isDamaged := false
 	err := s.readFile(s.joinPath(number, openSuffix), func(file vfs.File) error {
 		content, err := io.ReadAll(file)
 		if err != nil {
 			return err
 		}
-		records, err := decodeChunks(content)
+		records, intactSize, err := decodeChunks(content)
 		s.open.add(records)
+		s.written = filePosition{len(records), intactSize}
+		s.synced = s.written
+		isDamaged = intactSize < len(content)
 		return err
 	})
+	s.hasGap = s.hasGap || isDamaged || err != nil
 	if err != nil {
 		s.options.Logger.Error("cannot read the open segment of the access log, and leaves it in its directory", "error", err)
-		s.openNumber++
+		s.advanceSegment(nil)
 		return
 	}
 	if len(s.open.records) > 0 {
-		s.sealSegment()
+		s.sealSegment(isDamaged)
 	}
 }
 
-// advanceSegment starts an empty open segment after segment, which is nil if the open one was lost.
+// skipOpen leaves a recovered segment that could not be sealed, and that a later one follows, to the next start.
+func (s *Store) skipOpen() {
+	if len(s.open.records) > 0 {
+		s.hasGap = true
+		s.advanceSegment(nil)
+	}
+}
+
+// advanceSegment starts an empty open segment after segment, which is nil if the open one is skipped.
 func (s *Store) advanceSegment(segment *sealedSegment) {
+	s.written, s.synced = filePosition{}, filePosition{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.open.summary
@@ -166,47 +218,49 @@ func (s *Store) advanceSegment(segment *sealedSegment) {
 	s.open = &openSegment{summary: summary{EarlierTimeMs: max(previous.EarlierTimeMs, previous.MaxTimeMs), MaxSequence: previous.MaxSequence}}
 }
 
-// Append adds whole records, whose sequences must exceed all earlier ones. It
-// returns the number of records, of this call or earlier ones, that the disk has refused.
-func (s *Store) Append(batches [][]byte) (lostCount uint64) {
-	writtenSize := len(s.open.records)
-	for _, records := range batches {
+// Append adds whole records, whose sequences must exceed all earlier ones. It returns
+// the batches for which there is no room, because the disk has refused a whole segment.
+func (s *Store) Append(batches [][]byte) (refused [][]byte) {
+	for ; len(batches) > 0 && !s.isFull(); batches = batches[1:] {
 		s.mutex.Lock()
 		if s.open.records == nil {
 			// Growth by append would allocate five times the segment's size. The last batch may exceed segmentSize.
 			s.open.records = make([]byte, 0, s.segmentSize+s.segmentSize/8)
 		}
-		s.open.add(records)
+		s.open.add(batches[0])
 		s.mutex.Unlock()
-		if len(s.open.records) >= s.segmentSize {
-			lostCount += s.sealSegment()
-			writtenSize = 0
+		if s.isFull() {
+			s.sealSegment(false)
 		}
 	}
-	if len(s.open.records) > writtenSize {
-		s.reportError(s.writeChunk(writtenSize))
+	if !s.isFailing && len(s.open.records) > s.written.recordSize {
+		s.reportError(s.writeChunk())
 	}
-	return lostCount
+	return batches
 }
 
-// writeChunk writes the open segment's records from offset, or all of them to a new file.
-func (s *Store) writeChunk(offset int) (err error) {
-	s.buffer = s.buffer[:0]
+func (s *Store) isFull() bool { return len(s.open.records) >= s.segmentSize }
+
+// writeChunk writes the records that the file lacks. It overwrites what a failed call has left.
+func (s *Store) writeChunk() error {
 	if s.file == nil {
-		if s.file, err = s.options.FS.Create(s.joinPath(s.openNumber, openSuffix), vfs.WriteCategoryUnspecified); err != nil {
-			s.file = nil
+		file, err := s.options.FS.OpenReadWrite(s.joinPath(s.openNumber, openSuffix), vfs.WriteCategoryUnspecified)
+		if err != nil {
 			return err
 		}
-		s.buffer = appendFixed(s.buffer, preamble{magic, formatVersion})
+		s.file = file
 		s.isFileNew = true
-		offset = 0
 	}
-	s.buffer = appendChunk(s.buffer, s.open.records[offset:])
-	s.isDirty = true
-	if _, err = s.file.Write(s.buffer); err != nil {
-		s.closeFile()
+	s.buffer = s.buffer[:0]
+	if s.written.fileSize == 0 {
+		s.buffer = appendFixed(s.buffer, preamble{magic, formatVersion})
 	}
-	return err
+	s.buffer = appendChunk(s.buffer, s.open.records[s.written.recordSize:])
+	if _, err := s.file.WriteAt(s.buffer, int64(s.written.fileSize)); err != nil {
+		return err
+	}
+	s.written = filePosition{len(s.open.records), s.written.fileSize + len(s.buffer)}
+	return nil
 }
 
 func (s *Store) closeFile() {
@@ -224,22 +278,23 @@ func (s *Store) reportError(err error) {
 	s.isFailing = err != nil
 }
 
-func (s *Store) sealSegment() (lostCount uint64) {
+// sealSegment changes nothing if it fails.
+func (s *Store) sealSegment(isDamaged bool) {
 	s.buffer = s.open.appendSealed(s.buffer[:0])
-	content := s.buffer
-	segment := &sealedSegment{number: s.openNumber, size: int64(len(content)), summary: s.open.summary}
-	err := s.writeSealed(content)
-	s.reportError(err)
-	if err != nil {
-		lostCount = segment.summary.RecordCount
-		segment = nil
+	err := s.writeSealed(s.buffer)
+	if s.reportError(err); err != nil {
 		_ = s.options.FS.Remove(s.joinPath(s.openNumber, temporarySuffix))
+		return
 	}
 	s.closeFile()
-	_ = s.options.FS.Remove(s.joinPath(s.openNumber, openSuffix))
-	s.advanceSegment(segment)
-	s.deleteOldest()
-	return lostCount
+	if path := s.joinPath(s.openNumber, openSuffix); isDamaged {
+		_ = s.options.FS.Rename(path, s.joinPath(s.openNumber, damagedSuffix))
+	} else {
+		_ = s.options.FS.Remove(path)
+	}
+	size := int64(len(s.buffer))
+	s.advanceSegment(&sealedSegment{number: s.openNumber, size: size, summary: s.open.summary})
+	s.deleteOldest(size)
 }
 
 func (s *Store) writeSealed(content []byte) error {
@@ -252,11 +307,14 @@ func (s *Store) writeSealed(content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := s.options.FS.Rename(temporaryPath, s.joinPath(s.openNumber, sealedSuffix)); err != nil {
+	sealedPath := s.joinPath(s.openNumber, sealedSuffix)
+	if err := s.options.FS.Rename(temporaryPath, sealedPath); err != nil {
 		return err
 	}
-	// The segment is readable even if this fails.
-	s.reportError(s.syncDirectory())
+	if err := s.syncDirectory(); err != nil {
+		// The open segment goes on, and Open would prefer this copy to it.
+		return errors.Join(err, s.options.FS.Remove(sealedPath))
+	}
 	return nil
 }
 
@@ -268,12 +326,15 @@ func (s *Store) syncDirectory() error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// deleteOldest leaves room for the open segment and its sealed copy. On a disk
-// that is nearly full, the log shrinks to minSegmentCount segments.
-func (s *Store) deleteOldest() {
+// deleteOldest leaves room for the open segment and its sealed copy. On a disk that is nearly full, a log
+// of more than minSegmentCount segments stops growing: it keeps the size that it had before addedSize.
+func (s *Store) deleteOldest(addedSize int64) {
 	limit := s.options.MaxSize - 2*int64(s.segmentSize)
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil && usage.AvailBytes < minFreeSize {
-		limit = min(limit, max(s.sealedSize-(minFreeSize-int64(usage.AvailBytes)), minSegmentCount*maxSegmentSize))
+		s.lowDiskLimit = cmp.Or(s.lowDiskLimit, max(s.sealedSize-addedSize, minSegmentCount*maxSegmentSize))
+		limit = min(limit, s.lowDiskLimit)
+	} else {
+		s.lowDiskLimit = 0
 	}
 	for s.sealedSize > limit && len(s.sealed) > 1 {
 		oldest := s.sealed[0]
@@ -285,22 +346,44 @@ func (s *Store) deleteOldest() {
 	}
 }
 
-// Sync makes the open segment survive a power loss.
-func (s *Store) Sync() {
-	if s.file != nil && s.isDirty {
-		s.isDirty = false
-		err := s.file.Sync()
-		if s.isFileNew {
-			s.isFileNew = false
-			err = errors.Join(err, s.syncDirectory())
-		}
+// Sync repeats what the disk has refused, and reports whether every record now survives a power loss.
+func (s *Store) Sync() bool {
+	if s.isFull() {
+		s.sealSegment(false)
+	}
+	var err error
+	if len(s.open.records) > s.written.recordSize {
+		err = s.writeChunk()
+	}
+	if s.written != s.synced {
+		err = errors.Join(err, s.syncFile())
+	}
+	if err != nil || !s.isFull() {
 		s.reportError(err)
 	}
+	return s.synced.recordSize == len(s.open.records)
 }
 
-// Close syncs and closes the open segment.
-func (s *Store) Close() {
-	s.Sync()
+func (s *Store) syncFile() error {
+	err := s.file.Sync()
+	if s.isFileNew {
+		err = errors.Join(err, s.syncDirectory())
+	}
+	if err != nil {
+		// The kernel may have dropped the pages, so they are written again.
+		s.written = s.synced
+		return err
+	}
+	s.synced = s.written
+	s.isFileNew = false
+	return nil
+}
+
+// Close syncs and closes the open segment. If that fails, or the caller has lost records, the next Open finds a gap.
+func (s *Store) Close(hasLostRecords bool) {
+	if s.Sync() && !hasLostRecords {
+		s.reportError(s.createMarker(closedName))
+	}
 	s.closeFile()
 }
 

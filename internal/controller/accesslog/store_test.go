@@ -23,7 +23,7 @@ func openStore(t *testing.T, fs vfs.FS, directory string, maxSize int64) *Store 
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(store.Close)
+	t.Cleanup(store.closeFile)
 	return store
 }
 
@@ -49,7 +49,7 @@ func (g *generator) appendEvents(store *Store, count int) (lostCount uint64) {
 		record.SetSequence(sequence)
 		event.Sequence = sequence
 		g.events = append(g.events, event)
-		lostCount += store.Append([][]byte{record})
+		lostCount += uint64(len(store.Append([][]byte{record})))
 	}
 	return lostCount
 }
@@ -95,7 +95,7 @@ func TestSearchEqualsItsModelAcrossSegmentsAndRestarts(t *testing.T) {
 	for range 3 {
 		store = openStore(t, fs, "log", maxSize)
 		g.appendEvents(store, 9000)
-		store.Close()
+		store.Close(false)
 	}
 	if stats := store.Stats(); len(store.sealed) < 6 || stats.DeletedUntilMs != 0 || stats.MaxSequence != uint64(len(g.events)) {
 		t.Fatalf("%d segments, stats = %+v, expected several and no deletion", len(store.sealed), stats)
@@ -131,7 +131,7 @@ func TestSizeIsBoundedAndDeletionIsReported(t *testing.T) {
 			t.Fatalf("size = %d, expected at most %d", size, maxSize)
 		}
 	}
-	store.Close()
+	store.Close(false)
 	store = openStore(t, vfs.Default, directory, maxSize)
 	untilMs := store.Stats().DeletedUntilMs
 	filter := Filter{MinTimeMs: untilMs + 1}
@@ -160,7 +160,7 @@ func TestPowerLossKeepsWhatWasSynced(t *testing.T) {
 func TestFullDiskLosesOnlyWhatItCounts(t *testing.T) {
 	isFull, g := false, newGenerator()
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull && operation.Kind == errorfs.OpFileWrite {
+		if isFull && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
 			return errors.New("disk is full")
 		}
 		return nil
@@ -171,7 +171,7 @@ func TestFullDiskLosesOnlyWhatItCounts(t *testing.T) {
 	lostCount += g.appendEvents(store, 3000)
 	isFull = false
 	lostCount += g.appendEvents(store, 100)
-	store.Close()
+	store.Close(false)
 	if found := search(t, openStore(t, fs, "log", 1<<20), Filter{}); lostCount == 0 || len(found)+int(lostCount) != len(g.events) {
 		t.Errorf("%d records are stored and %d lost, expected %d in all", len(found), lostCount, len(g.events))
 	}
@@ -185,7 +185,7 @@ func TestDamagedSegmentIsReportedAndHidesNoOther(t *testing.T) {
 		directory, g := t.TempDir(), newGenerator()
 		store := openStore(t, vfs.Default, directory, 1<<20)
 		g.appendEvents(store, 5000)
-		store.Close()
+		store.Close(false)
 		path := filepath.Join(directory, formatName(2, sealedSuffix))
 		content, _ := os.ReadFile(path)
 		content[testCase.offset] ^= 0xff
@@ -200,5 +200,52 @@ func TestDamagedSegmentIsReportedAndHidesNoOther(t *testing.T) {
 		if expected := len(g.events) - int(store.sealed[1].summary.RecordCount) + 1; !hasNotice || len(found) != expected {
 			t.Errorf("%s: found %d records, hasNotice=%t, expected %d with a notice", name, len(found), hasNotice, expected)
 		}
+	}
+}
+
+// smallDisk reports that it is nearly full.
+type smallDisk struct{ vfs.FS }
+
+func (smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 20}, nil
+}
+
+func TestNearlyFullDiskStopsGrowthAndShrinksNothing(t *testing.T) {
+	fs, random := vfs.NewMem(), rand.NewChaCha8([32]byte{})
+	appendSegments := func(store *Store, count int) {
+		for range count {
+			noise := make([]byte, maxSegmentSize)
+			_, _ = random.Read(noise)
+			store.Append([][]byte{AppendRecord(nil, &apiv1.AuditEvent{TimeMs: 1, Detail: string(noise)})})
+		}
+	}
+	store := openStore(t, fs, "log", 1<<30)
+	appendSegments(store, 2*minSegmentCount)
+	store.Close(false)
+	before := store.Stats().Size
+	store = openStore(t, smallDisk{fs}, "log", 1<<30)
+	if size := store.Stats().Size; size != before {
+		t.Errorf("size = %d after a restart, expected %d", size, before)
+	}
+	appendSegments(store, 3)
+	if size := store.Stats().Size; size > before || size < before-2*maxSegmentSize {
+		t.Errorf("size = %d, expected about %d", size, before)
+	}
+}
+
+func TestDamagedOpenSegmentIsKeptAndReported(t *testing.T) {
+	directory, g := t.TempDir(), newGenerator()
+	store := openStore(t, vfs.Default, directory, 1<<20)
+	g.appendEvents(store, 100)
+	store.Close(false)
+	path := filepath.Join(directory, formatName(1, openSuffix))
+	content, _ := os.ReadFile(path)
+	content[len(content)/2] ^= 0xff
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	hasGap := openStore(t, vfs.Default, directory, 1<<20).HasGap()
+	if kept, _ := os.ReadFile(filepath.Join(directory, formatName(1, damagedSuffix))); !hasGap || !slices.Equal(kept, content) {
+		t.Errorf("HasGap = %t and %d of %d bytes are kept, expected true and all", hasGap, len(kept), len(content))
 	}
 }

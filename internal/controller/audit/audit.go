@@ -49,6 +49,7 @@ type Log struct {
 	subscriberCount      atomic.Int32
 	// accessWriter and changeWriter are nil unless OpenStores has succeeded.
 	accessWriter, changeWriter *writer
+	names                      deletedNames
 
 	// mutex is a leaf. It guards the fields below and every queue.
 	mutex sync.Mutex

@@ -23,6 +23,7 @@ const (
 
 // circuitEncoder turns one report into records.
 type circuitEncoder struct {
+	log      *Log
 	snapshot *store.Snapshot
 	circuit  ids.Circuit
 	nowMs    int64
@@ -38,17 +39,17 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 			eventCount++
 		}
 	}
-	if eventCount == 0 && report.DroppedCount == 0 {
+	if eventCount == 0 && report.DroppedCount == 0 && !report.HasCrashed {
 		return
 	}
 	encoder := &circuitEncoder{
-		snapshot: snapshot, circuit: ids.Circuit{Ingress: ingress, Incarnation: incarnation}, nowMs: l.ReadTimeMs(),
-		event:   apiv1.AuditEvent{Type: TypeCircuit, Router: snapshot.FormatRouterName(ingress), Phase: PhaseOpen},
+		log: l, snapshot: snapshot, circuit: ids.Circuit{Ingress: ingress, Incarnation: incarnation}, nowMs: l.ReadTimeMs(),
+		event:   apiv1.AuditEvent{Type: TypeCircuit, Router: l.FindName(snapshot, apiv1.Kind_KIND_ROUTER, uint32(ingress)), Phase: PhaseOpen},
 		records: make([]byte, 0, eventCount*estimatedRecordSize),
 	}
 	for _, record := range report.Circuits {
 		if isOpen(record) {
-			encoder.appendEvent(record, 0)
+			encoder.appendEvent(record, ids.Circuit{Ingress: ingress, Incarnation: incarnation, Sequence: record.Sequence}, 0)
 		}
 	}
 	for _, ended := range report.Ended {
@@ -59,6 +60,12 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 		encoder.records = accesslog.AppendRecord(encoder.records, &apiv1.AuditEvent{
 			TimeMs: encoder.nowMs, Type: TypeDropped, Router: encoder.event.Router, Count: count,
 			Detail: "the router's queue of ended circuits was full",
+		})
+	}
+	if report.HasCrashed {
+		encoder.records = accesslog.AppendRecord(encoder.records, &apiv1.AuditEvent{
+			TimeMs: encoder.nowMs, Type: TypeDropped, Router: encoder.event.Router,
+			Detail: "the router has restarted after a crash, so the circuits that it had not reported are missing",
 		})
 	}
 	l.publish(encoder.records, l.accessWriter)
@@ -76,25 +83,29 @@ func (e *circuitEncoder) appendEnd(ended *wirev1.EndedCircuit) {
 	if ended.Reason != apiv1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		e.event.Reason = apierror.Code(ended.Reason).Error()
 	}
-	e.appendEvent(ended.Circuit, int64(ended.DurationMs))
+	circuit := e.circuit
+	circuit.Sequence = ended.Circuit.GetSequence()
+	if ended.EarlierIncarnation != 0 {
+		circuit.Incarnation, circuit.Sequence = ids.Incarnation(ended.EarlierIncarnation), ended.EarlierSequence
+	}
+	e.appendEvent(ended.Circuit, circuit, int64(ended.DurationMs))
 }
 
 // appendEvent describes the moment at which the circuit was ageMs old.
-func (e *circuitEncoder) appendEvent(record *wirev1.CircuitRecord, ageMs int64) {
+func (e *circuitEncoder) appendEvent(record *wirev1.CircuitRecord, circuit ids.Circuit, ageMs int64) {
 	access, address := record.GetAccess(), record.GetSourceAddress()
-	e.circuit.Sequence = record.GetSequence()
-	e.event.Circuit = e.circuit.String()
+	e.event.Circuit = circuit.String()
 	e.event.TimeMs = e.nowMs
 	// A router that does not know cluster time reports no positive one.
 	if openedAtMs := record.GetOpenedAtMs(); openedAtMs > 0 && ageMs >= 0 {
 		e.event.TimeMs = min(openedAtMs+ageMs, e.nowMs)
 	}
 	e.event.Index = access.GetIndex()
-	e.event.Identity = e.snapshot.FormatIdentityName(ids.Identity(access.GetIdentityId()))
-	e.event.Service = e.snapshot.FormatServiceName(ids.Service(access.GetServiceId()))
-	e.event.Host = e.snapshot.FormatIdentityName(ids.Identity(access.GetHostId()))
+	e.event.Identity = e.log.FindName(e.snapshot, apiv1.Kind_KIND_IDENTITY, access.GetIdentityId())
+	e.event.Service = e.log.FindName(e.snapshot, apiv1.Kind_KIND_SERVICE, access.GetServiceId())
+	e.event.Host = e.log.FindName(e.snapshot, apiv1.Kind_KIND_IDENTITY, access.GetHostId())
 	if path := record.GetPath(); access.GetHostId() == 0 && len(path) > 0 {
-		e.event.Host = e.snapshot.FormatRouterName(ids.Router(path[len(path)-1]))
+		e.event.Host = e.log.FindName(e.snapshot, apiv1.Kind_KIND_ROUTER, path[len(path)-1])
 	}
 	e.event.SourceAddress = sanitizeText(address[:min(len(address), maxAddressLength)])
 	e.records = accesslog.AppendRecord(e.records, &e.event)

@@ -7,31 +7,50 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/accesslog"
 )
 
 // maxWriteLength bounds the events of one write.
 const maxWriteLength = 256
 
-// WriteLines copies events to output as JSON lines, until ctx ends. Events of a
-// failed write count as dropped.
+// WriteLines copies events to output as JSON lines, until ctx ends. After a failed write, the
+// next one completes the line that was cut, and counts the lost events in one of type dropped.
 func (s *Subscription) WriteLines(ctx context.Context, output io.Writer, logger *slog.Logger) {
 	var (
+		// lines holds the rest of a cut line between writes.
 		lines     bytes.Buffer
+		lostCount uint64
 		isFailing bool
 	)
 	encoder := json.NewEncoder(&lines)
 	for events := s.Receive(ctx); events != nil; events = s.Receive(ctx) {
 		for batch := range slices.Chunk(events, maxWriteLength) {
-			lines.Reset()
+			restSize := lines.Len()
+			if lostCount > 0 {
+				notice := s.log.decodeRecords([]accesslog.Record{s.log.encodeDropped(lostCount, "the audit file could not be written")})
+				_ = encoder.Encode(notice[0])
+			}
+			noticeEnd := lines.Len()
 			for _, event := range batch {
 				_ = encoder.Encode(event) // A message of strings and integers always encodes.
 			}
-			_, err := output.Write(lines.Bytes())
-			if err != nil {
-				s.log.dropCount.Add(uint64(len(batch)))
-				if !isFailing {
-					logger.Error("cannot write the audit file", "error", err)
-				}
+			content := lines.Bytes()
+			writtenSize, err := output.Write(content)
+			keptEnd := max(restSize, writtenSize)
+			if keptEnd > 0 {
+				keptEnd += bytes.IndexByte(content[keptEnd-1:], '\n')
+			}
+			if keptEnd >= noticeEnd {
+				lostCount = 0
+			}
+			newCount := uint64(bytes.Count(content[max(keptEnd, noticeEnd):], []byte("\n")))
+			lostCount += newCount
+			s.log.dropCount.Add(newCount)
+			lines.Truncate(keptEnd)
+			lines.Next(writtenSize)
+			if err != nil && !isFailing {
+				logger.Error("cannot write the audit file", "error", err)
 			}
 			isFailing = err != nil
 		}

@@ -31,6 +31,8 @@ const (
 type writer struct {
 	store *accesslog.Store
 	queue queue
+	// refused holds the batches that the store has no room for. queue is not emptied meanwhile.
+	refused [][]byte
 	// sequence is that up to which the store has every event that the queue accepted.
 	sequence atomic.Uint64
 }
@@ -53,6 +55,11 @@ func (l *Log) OpenStores(options accesslog.Options) error {
 	}
 	l.accessWriter = writers[0]
 	l.changeWriter = writers[1]
+	for index, subject := range []string{"circuits and denials", "changes"} {
+		if w := writers[index]; w.store.HasGap() {
+			l.publish(l.encodeDropped(0, "the last "+subject+" before this start may be missing, after a crash or a full or failed disk"), w)
+		}
+	}
 	return nil
 }
 
@@ -80,7 +87,6 @@ func (l *Log) RunWriters(ctx context.Context) {
 }
 
 func (l *Log) runWriter(ctx context.Context, w *writer) {
-	defer w.store.Close()
 	ticker := time.NewTicker(protocol.LogSyncInterval)
 	defer ticker.Stop()
 	for {
@@ -90,28 +96,31 @@ func (l *Log) runWriter(ctx context.Context, w *writer) {
 			time.Sleep(writeInterval)
 		case <-ticker.C:
 			w.store.Sync()
-		case <-ctx.Done():
 			l.writeQueued(w)
+		case <-ctx.Done():
+			w.store.Sync()
+			l.writeQueued(w)
+			w.store.Close(len(w.refused) > 0)
 			return
 		}
 	}
 }
 
 func (l *Log) writeQueued(w *writer) {
+	if w.refused = w.store.Append(w.refused); len(w.refused) > 0 {
+		return
+	}
+	notice := &apiv1.AuditEvent{TimeMs: l.ReadTimeMs(), Type: TypeDropped, Detail: "the access log's disk was too slow, full or failing"}
 	l.mutex.Lock()
 	batches, droppedCount := w.queue.take()
+	if notice.Count = droppedCount; droppedCount > 0 {
+		batches = append(batches, accesslog.AppendRecord(nil, notice))
+		l.assignSequences(batches[len(batches)-1])
+	}
 	sequence := l.sequence
 	l.mutex.Unlock()
-	refusedCount := w.store.Append(batches)
-	l.lostCount.Add(refusedCount)
-	w.sequence.Store(sequence)
-	if count := droppedCount + refusedCount; count > 0 {
-		record := l.encodeDropped(count, "the access log's disk was too slow, or failed")
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.assignSequences(record)
-		// If the queue is full again, the next round reports count too.
-		w.queue.push(record, count)
+	if w.refused = w.store.Append(batches); len(w.refused) == 0 {
+		w.sequence.Store(sequence)
 	}
 }
 

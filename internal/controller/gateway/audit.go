@@ -15,6 +15,8 @@ const (
 	AuditDenial     = "denial"
 	AuditTakeover   = "takeover"
 	AuditRevocation = "revocation"
+	// AuditLostCircuits counts the circuits of an ingress that has gone without reporting their ends.
+	AuditLostCircuits = "dropped"
 	// AuditRenewal concerns the certificate of Identity or, if that is empty, of Router.
 	AuditRenewal = "renewal"
 )
@@ -27,7 +29,9 @@ type AuditEvent struct {
 	// Operation is the request that was allowed or denied.
 	Operation string
 	Identity  string
-	Router    string
+	// DeletedIdentity is set in place of Identity if that no longer exists.
+	DeletedIdentity ids.Identity
+	Router          string
 	// Service is as the device wrote it, and may not exist.
 	Service string
 	// Count is the number of circuits of a takeover or a revocation.
@@ -61,6 +65,9 @@ func (g *Gateway) auditDecision(state *decision.State, kind operation, device *w
 	}
 	identity, _ := state.Snapshot.Identity(ids.Identity(device.GetIdentityId()))
 	event.Identity, event.Service = identity.Name, strings.Clone(service[:min(len(service), maxAuditedNameLength)])
+	if identity.Name == "" {
+		event.DeletedIdentity = ids.Identity(device.GetIdentityId())
+	}
 	if err != nil && kind == operationLogin && identity.HasKey(device.GetPublicKey()) {
 		ingress := ids.Router(state.Snapshot.RouterByName(routerName).GetId())
 		if state.Allows(&decision.Access{Client: decision.NewParty(&identity), Ingress: ingress}) {
@@ -68,4 +75,14 @@ func (g *Gateway) auditDecision(state *decision.State, kind operation, device *w
 		}
 	}
 	g.emitAudit(event)
+}
+
+// auditLostCircuits precedes the loss of the records of router, whose mutex it requires.
+func (g *Gateway) auditLostCircuits(router *ingress) {
+	if router.table != nil && router.table.Len() > 0 {
+		g.emitAudit(AuditEvent{
+			Kind: AuditLostCircuits, Router: g.store.Current().FormatRouterName(router.id), Count: router.table.Len(),
+			Operation: "the router has gone without reporting the ends of its circuits to this controller",
+		})
+	}
 }

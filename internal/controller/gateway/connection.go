@@ -156,6 +156,7 @@ func (g *Gateway) register(conn *Connection, hello *wirev1.Hello, verified bool)
 		router.conn.wire.Close()
 	}
 	if router.conn = conn; router.table == nil || router.table.Incarnation() != conn.incarnation {
+		g.auditLostCircuits(router)
 		router.table = circuit.NewTable(conn.id, conn.incarnation)
 	}
 	return nil

@@ -182,6 +182,7 @@ func (g *Gateway) dropExpiredIngresses(now clock.Instant) {
 			continue
 		}
 		if router.conn == nil && now.Sub(router.disconnectedAt) > recordRetention {
+			g.auditLostCircuits(router)
 			g.ingresses.Delete(router.id)
 		}
 		router.mutex.Unlock()

@@ -86,11 +86,12 @@ func (s *StateStore) SaveChanges(ctx context.Context, logger *slog.Logger) {
 	}
 	ticker := time.NewTicker(counterSaveInterval)
 	defer ticker.Stop()
-	for ctx.Err() == nil {
+	for hasEnded := false; !hasEnded; {
 		select {
 		case <-s.saveNow:
 		case <-ticker.C:
 		case <-ctx.Done():
+			hasEnded = true
 		}
 		if err := s.save(); err != nil {
 			logger.Warn("router state is not saved", "error", err)

@@ -52,7 +52,11 @@ type ownership struct {
 	queued       []*circuit
 	ended        []endedCircuit
 	droppedCount uint64
+	hasCrashed   bool
 	timer        clock.Timer
+	// unanswered holds the reports in flight, of any epoch.
+	unanswered []*wirev1.CircuitReport
+	backlog    backlogState
 	// acknowledged holds, oldest first, what an owner has acknowledged since replayFrom, which is
 	// protocol.LogReplayWindow before the owner was last responsive.
 	acknowledged []acknowledgedEnds
@@ -64,6 +68,10 @@ type ownership struct {
 	backoff   liveness.Backoff
 	// rebalanceAt is when the circuits move to a nearer controller, or 0 if there is none.
 	rebalanceAt clock.Instant
+}
+
+func (o *ownership) hasQueued() bool {
+	return len(o.queued)+len(o.ended) > 0 || o.droppedCount > 0 || o.hasCrashed
 }
 
 // Epoch returns the current ownership epoch.
@@ -83,6 +91,7 @@ func (t *Ingress) observe(kind EventKind, subject *circuit) {
 // superviseOwner replaces an owner that is silent, behind or outdated. With no
 // responsive controller the circuits keep their owner.
 func (t *Ingress) superviseOwner(now clock.Instant) {
+	t.maintainBacklog()
 	o := &t.ownership
 	if o.session != nil && o.session.IsResponsive() {
 		o.replayFrom = now.Add(-protocol.LogReplayWindow)
@@ -98,7 +107,7 @@ func (t *Ingress) superviseOwner(now clock.Instant) {
 	default:
 		t.delegateCircuits(now, best)
 	}
-	if o.session != nil && o.session.IsResponsive() && len(o.queued)+len(o.ended) > 0 {
+	if o.session != nil && o.session.IsResponsive() && o.hasQueued() {
 		t.sendReports(now)
 	}
 }
@@ -189,7 +198,7 @@ func (t *Ingress) newRecord(now clock.Instant, nowMs int64, source *circuit) *wi
 func (t *Ingress) sendReports(now clock.Instant) {
 	o := &t.ownership
 	t.Timers.Cancel(&o.timer)
-	for o.session != nil && o.session.IsResponsive() && o.pendingCount < maxPendingReports && len(o.queued)+len(o.ended) > 0 {
+	for o.session != nil && o.session.IsResponsive() && o.pendingCount < maxPendingReports && o.hasQueued() {
 		t.sendReport(now)
 	}
 }
@@ -197,7 +206,7 @@ func (t *Ingress) sendReports(now clock.Instant) {
 func (t *Ingress) sendReport(now clock.Instant) {
 	o := &t.ownership
 	nowMs := t.pool.ClusterTimeMs()
-	report := &wirev1.CircuitReport{Epoch: uint64(o.epoch), DroppedCount: o.droppedCount}
+	report := &wirev1.CircuitReport{Epoch: uint64(o.epoch), DroppedCount: o.droppedCount, HasCrashed: o.hasCrashed}
 	circuits := takeBatch(&o.queued)
 	for _, reported := range circuits {
 		reported.isQueued = false
@@ -224,13 +233,17 @@ func (t *Ingress) sendReport(now clock.Instant) {
 	}
 	report.Digest = o.digest
 	o.droppedCount = 0
+	o.hasCrashed = false
+	o.unanswered = append(o.unanswered, report)
 	o.pendingCount++
-	epoch, receiver, droppedCount := o.epoch, o.owner, report.DroppedCount
+	epoch, receiver := o.epoch, o.owner
 	o.session.Request(now, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Circuits{Circuits: report}}, func(now clock.Instant, message *wirev1.ControllerMessage) {
+		o.unanswered = slices.DeleteFunc(o.unanswered, func(other *wirev1.CircuitReport) bool { return other == report })
 		reply := message.GetCircuits()
 		if reply == nil {
 			o.ended = append(o.ended, ended...)
-			o.droppedCount += droppedCount
+			o.droppedCount += report.DroppedCount
+			o.hasCrashed = o.hasCrashed || report.HasCrashed
 			t.Timers.ScheduleBy(&o.timer, now.Add(protocol.ReportInterval))
 		} else if len(ended) > 0 {
 			o.acknowledged = append(o.acknowledged, acknowledgedEnds{ended, now})
