@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
+	"github.com/wirrin-logistics/holdfast/internal/auth/oidc"
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/login"
 	"github.com/wirrin-logistics/holdfast/internal/cli/output"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -64,7 +65,19 @@ func (a *application) runDeviceFlow(ctx context.Context, provider *apiv1.OidcCli
 	if err == nil && tokens.RefreshToken == "" {
 		fmt.Fprintln(a.stderr, "holdfast: warning: the provider issued no refresh token, so this login ends at", formatTime(tokens.ExpiresAt.UnixMilli()))
 	}
+	if err == nil {
+		a.warnOfAbsentClaims(provider, tokens.IDToken)
+	}
 	return tokens, err
+}
+
+func (a *application) warnOfAbsentClaims(provider *apiv1.OidcClient, idToken string) {
+	// A controller reports a token that cannot be parsed.
+	if token, err := oidc.ParseToken(idToken); err == nil {
+		if err := token.CheckClaims(provider.GetClaims()); err != nil {
+			fmt.Fprintln(a.stderr, "holdfast: warning:", err)
+		}
+	}
 }
 
 // logInWithDeviceFlow saves the provider's tokens only once a controller has accepted
@@ -96,13 +109,14 @@ func (a *application) logInWithDeviceFlow(ctx context.Context) error {
 // obtainIDToken sets the ID token of enrollment. The caller saves the tokens of a
 // device flow, or removes any earlier ones, by calling finish after the enrollment.
 func (a *application) obtainIDToken(ctx context.Context, enrollment *apiclient.Enrollment) (finish func() error, err error) {
-	if !a.useDeviceFlow {
-		enrollment.IDToken, err = a.readIDToken(a.idTokenFile)
-		return func() error { return login.RemoveTokens(enrollment.IdentityFile) }, err
-	}
 	grant, err := apicodec.DecodeGrant(enrollment.Token)
 	if err != nil {
 		return nil, err
+	}
+	if !a.useDeviceFlow {
+		enrollment.IDToken, err = a.readIDToken(a.idTokenFile)
+		a.warnOfAbsentClaims(grant.OidcClient, enrollment.IDToken)
+		return func() error { return login.RemoveTokens(enrollment.IdentityFile) }, err
 	}
 	if grant.OidcClient == nil {
 		return nil, newUsageError("this token names no issuer: --oidc needs one from `holdfast enrollment create --oidc-provider NAME`")

@@ -59,6 +59,8 @@ type User struct {
 	// OmittedClaim is set if the provider left out a claim that a mapping reads, so
 	// that Attributes and Role may be incomplete.
 	OmittedClaim error
+	// AbsentClaim is set if the token lacks a claim that a mapping reads. Most providers send no empty list, so that may be right.
+	AbsentClaim error
 }
 
 // claimSet is a decoded JSON object.
@@ -70,6 +72,7 @@ func newUser(provider *apiv1.OidcProvider, subject string, claims claimSet) *Use
 	for _, mapping := range provider.Mappings {
 		if !matchesClaim(findClaim(claims, mapping.Claim), mapping.Value) {
 			user.OmittedClaim = cmp.Or(user.OmittedClaim, checkNotOmitted(claims, mapping.Claim))
+			user.AbsentClaim = cmp.Or(user.AbsentClaim, checkPresent(claims, mapping.Claim))
 			continue
 		}
 		user.Attributes = append(user.Attributes, mapping.Attributes...)
@@ -90,11 +93,18 @@ func checkRequiredClaims(provider *apiv1.OidcProvider, claims claimSet) error {
 	}
 	for _, required := range provider.RequiredClaims {
 		if !isSatisfied[required.Claim] {
-			return cmp.Or(checkNotOmitted(claims, required.Claim),
+			return cmp.Or(checkNotOmitted(claims, required.Claim), checkPresent(claims, required.Claim),
 				fmt.Errorf("ID token lacks a value of claim %q that provider %q requires", required.Claim, provider.Name))
 		}
 	}
 	return nil
+}
+
+func checkPresent(claims claimSet, name string) error {
+	if findClaim(claims, name) != nil {
+		return nil
+	}
+	return fmt.Errorf("the ID token has no claim %q, so nothing that depends on it is granted; the provider must put it into the ID token, not only into userinfo", name)
 }
 
 // checkNotOmitted detects a claim that the token replaces with a reference, as

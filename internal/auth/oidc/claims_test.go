@@ -89,3 +89,23 @@ func TestUndecodableKeysLeaveTheOthersValid(t *testing.T) {
 		t.Errorf("provider without keys: error = %v, expected ErrUnknownKey", err)
 	}
 }
+
+func TestAbsentClaimIsNamed(t *testing.T) {
+	provider := newProvider(t)
+	provider.Mappings = []*apiv1.ClaimMapping{{Claim: "groups", Value: "support", Role: apiv1.Role_ROLE_HELPDESK}}
+	for _, groups := range []any{nil, []string{"pickers"}} {
+		token, err := ParseToken(signClaims(t, claimSet{"groups": groups}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		user, err := verifyEncoded(provider, signClaims(t, claimSet{"groups": groups}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, absence := range []error{user.AbsentClaim, token.CheckClaims(DescribeClient(provider).Claims)} {
+			if isNamed := absence != nil && strings.Contains(absence.Error(), `claim "groups"`); isNamed != (groups == nil) {
+				t.Errorf("groups=%v: error = %v", groups, absence)
+			}
+		}
+	}
+}

@@ -3,8 +3,10 @@
 package oidc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,6 +65,16 @@ func (t *Token) ReadValidity() (issuedAt, expiresAt time.Time) {
 	return t.claims.IssuedAt.Time(), t.claims.Expiry.Time()
 }
 
+// CheckClaims returns an error if the unverified token lacks one of names.
+func (t *Token) CheckClaims(names []string) error {
+	var claims claimSet
+	err := t.signed.UnsafeClaimsWithoutVerification(&claims)
+	for _, name := range names {
+		err = cmp.Or(err, checkPresent(claims, name))
+	}
+	return err
+}
+
 // Verify checks the token's issuer, audience, signature, required claims and validity at clusterTime.
 func (t *Token) Verify(provider *apiv1.OidcProvider, clusterTime time.Time) (*User, error) {
 	if !t.IsFrom(provider) {
@@ -117,5 +129,13 @@ func (t *Token) verifySignature(provider *apiv1.OidcProvider) (claimSet, error) 
 
 // DescribeClient returns what a device needs to get an ID token that provider accepts.
 func DescribeClient(provider *apiv1.OidcProvider) *apiv1.OidcClient {
-	return &apiv1.OidcClient{Issuer: provider.Issuer, ClientId: provider.Audience, ClientSecret: provider.ClientSecret, Scopes: provider.Scopes}
+	var claims []string
+	for _, mapping := range provider.Mappings {
+		claims = append(claims, mapping.Claim)
+	}
+	for _, required := range provider.RequiredClaims {
+		claims = append(claims, required.Claim)
+	}
+	slices.Sort(claims)
+	return &apiv1.OidcClient{Issuer: provider.Issuer, ClientId: provider.Audience, ClientSecret: provider.ClientSecret, Scopes: provider.Scopes, Claims: slices.Compact(claims)}
 }

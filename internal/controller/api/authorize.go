@@ -88,7 +88,7 @@ func (s *Server) checkPermission(ctx context.Context, identity store.Identity, c
 		}
 		caller.tokenRole = user.Role
 		caller.actor.Claim = user.RoleClaim
-		omittedClaim = user.OmittedClaim
+		omittedClaim = cmp.Or(user.OmittedClaim, user.AbsentClaim)
 	}
 	granted := snapshot.ResolvePermission(caller.actor)
 	if granted >= request.required {

@@ -5,12 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/oauth2"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	// maxPollSeconds bounds the polling interval that a provider may ask for.
+	maxPollSeconds = 600
+	// The defaults apply if the provider names no interval or no expiry.
+	defaultPollSeconds  = 5
+	defaultCodeLifetime = 15 * time.Minute
 )
 
 // optionalScopes are requested by default, each if the provider supports it.
@@ -31,12 +41,32 @@ func RunDeviceFlow(ctx context.Context, client *apiv1.OidcClient, showPrompt fun
 	tokens := &Tokens{Version: formatVersion, ClientID: client.ClientId, ClientSecret: client.ClientSecret, TokenEndpoint: discovered.TokenEndpoint}
 	config := tokens.buildConfig()
 	config.Endpoint.DeviceAuthURL = discovered.DeviceEndpoint
-	config.Scopes = selectScopes(client.Scopes, discovered.Scopes)
-	var options []oauth2.AuthCodeOption
+	var startOptions, pollOptions []oauth2.AuthCodeOption
 	if client.ClientSecret != "" {
-		options = append(options, oauth2.SetAuthURLParam("client_secret", client.ClientSecret))
+		startOptions = append(startOptions, oauth2.SetAuthURLParam("client_secret", client.ClientSecret))
 	}
-	authorization, err := config.DeviceAuth(withHTTPClient(ctx), options...)
+	if slices.Contains(discovered.PKCEMethods, "S256") {
+		verifier := oauth2.GenerateVerifier()
+		startOptions, pollOptions = append(startOptions, oauth2.S256ChallengeOption(verifier)), append(pollOptions, oauth2.VerifierOption(verifier))
+	}
+	startFlow := func(scopes ...string) (*oauth2.DeviceAuthResponse, error) {
+		// RFC 8628 has no scope in the token request, so config keeps none.
+		scoped := *config
+		scoped.Scopes = scopes
+		return scoped.DeviceAuth(withHTTPClient(ctx), startOptions...)
+	}
+	scopes := selectScopes(client, discovered)
+	authorization, err := startFlow(scopes...)
+	if len(client.Scopes) == 0 && isInvalidScope(err) {
+		// Keycloak advertises the scopes of the whole realm, and does not say which one this client lacks.
+		authorization, err = startFlow(slices.DeleteFunc(scopes, func(scope string) bool {
+			if scope == "openid" {
+				return false
+			}
+			_, err := startFlow("openid", scope)
+			return isInvalidScope(err)
+		})...)
+	}
 	if err != nil {
 		return nil, describeFailure("start the device flow", err)
 	}
@@ -44,30 +74,67 @@ func RunDeviceFlow(ctx context.Context, client *apiv1.OidcClient, showPrompt fun
 		return nil, fmt.Errorf("start the device flow: the provider sent no device_code, or an invalid interval=%d", authorization.Interval)
 	}
 	showPrompt(Prompt{URL: cmp.Or(authorization.VerificationURIComplete, authorization.VerificationURI), UserCode: authorization.UserCode})
-	config.Scopes = nil // RFC 8628 has no scope in the token request.
-	response, err := config.DeviceAccessToken(withHTTPClient(ctx), authorization)
-	if errors.Is(err, context.DeadlineExceeded) && authorization.Expiry.Before(readWallClock()) {
-		return nil, apierror.New(apierror.Unauthenticated, "the code expired before the login was confirmed")
-	} else if err != nil {
-		return nil, describeFailure("complete the device flow", err)
+	response, err := pollForTokens(withHTTPClient(ctx), config, authorization, pollOptions)
+	if err != nil {
+		return nil, err
 	}
 	return tokens, tokens.adoptResponse(response)
 }
 
-// maxPollSeconds bounds the polling interval that a provider may ask for.
-const maxPollSeconds = 600
+// pollForTokens outlasts transient failures until the code expires, and polls less often after each.
+func pollForTokens(ctx context.Context, config *oauth2.Config, authorization *oauth2.DeviceAuthResponse, options []oauth2.AuthCodeOption) (*oauth2.Token, error) {
+	if authorization.Expiry.IsZero() {
+		authorization.Expiry = time.Now().Add(defaultCodeLifetime)
+	}
+	expiry := "the code expired before the login was confirmed"
+	for message := expiry; ; {
+		response, err := config.DeviceAccessToken(ctx, authorization, options...)
+		switch {
+		case err == nil:
+			return response, nil
+		case errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(authorization.Expiry):
+			return nil, apierror.New(apierror.Unauthenticated, "%s", message)
+		case ctx.Err() != nil || !isTransient(err):
+			return nil, describeFailure("complete the device flow", err)
+		}
+		message = fmt.Sprintf("%s; %v", expiry, describeFailure("a poll failed", err))
+		authorization.Interval = cmp.Or(authorization.Interval, defaultPollSeconds) + 1
+	}
+}
 
-func selectScopes(configured, supported []string) []string {
-	if len(configured) == 0 {
-		configured = slices.DeleteFunc(slices.Clone(optionalScopes), func(scope string) bool {
-			// Listing scopes is optional, and of these only groups is not standard.
-			return !slices.Contains(supported, scope) && (len(supported) > 0 || scope == "groups")
+// isTransient holds if the provider has not judged the request.
+func isTransient(err error) bool {
+	refusal, isAnswer := errors.AsType[*oauth2.RetrieveError](err)
+	if !isAnswer {
+		return !errors.Is(err, apierror.InvalidArgument)
+	}
+	status := refusal.Response.StatusCode
+	return status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout ||
+		refusal.ErrorCode == "temporarily_unavailable" || refusal.ErrorCode == "server_error"
+}
+
+func isInvalidScope(err error) bool {
+	refusal, isAnswer := errors.AsType[*oauth2.RetrieveError](err)
+	return isAnswer && refusal.ErrorCode == "invalid_scope"
+}
+
+func selectScopes(client *apiv1.OidcClient, discovered metadata) []string {
+	scopes := client.Scopes
+	if len(scopes) == 0 {
+		scopes = slices.DeleteFunc(slices.Clone(optionalScopes), func(scope string) bool {
+			// Listing scopes is optional, and of these only groups is not standard. Okta may not list it, and sends
+			// the claim only for it. Entra has no such scope, and may say so only after the user has logged in.
+			isAssumed := len(discovered.Scopes) == 0
+			if scope == "groups" {
+				isAssumed = slices.Contains(client.Claims, scope) && discovered.GraphHost == ""
+			}
+			return !isAssumed && !slices.Contains(discovered.Scopes, scope)
 		})
 	}
-	if slices.Contains(configured, "openid") {
-		return configured
+	if slices.Contains(scopes, "openid") {
+		return scopes
 	}
-	return append([]string{"openid"}, configured...)
+	return append([]string{"openid"}, scopes...)
 }
 
 // describeFailure makes a provider's refusal UNAUTHENTICATED, and bounds its text.
@@ -76,8 +143,8 @@ func describeFailure(operation string, err error) error {
 	switch {
 	case !isAnswer:
 		return fmt.Errorf("%s: %w", operation, err)
-	case refusal.ErrorCode == "":
-		return fmt.Errorf("%s: the provider answered with status=%d", operation, refusal.Response.StatusCode)
+	case refusal.ErrorCode == "" || isTransient(err):
+		return fmt.Errorf("%s: the provider answered with status=%d body=%.256q", operation, refusal.Response.StatusCode, refusal.Body)
 	}
 	return apierror.New(apierror.Unauthenticated, "%s: the provider refused with error=%.64q description=%.256q", operation, refusal.ErrorCode, refusal.ErrorDescription)
 }

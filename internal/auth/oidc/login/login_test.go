@@ -143,7 +143,7 @@ func TestSelectScopes(t *testing.T) {
 		{"", "groups offline_access openid", "openid groups offline_access"},
 		{"roles", "openid email", "openid roles"},
 	} {
-		if actual := selectScopes(strings.Fields(testCase.configured), strings.Fields(testCase.supported)); !slices.Equal(actual, strings.Fields(testCase.expected)) {
+		if actual := selectScopes(&apiv1.OidcClient{Scopes: strings.Fields(testCase.configured)}, metadata{Scopes: strings.Fields(testCase.supported)}); !slices.Equal(actual, strings.Fields(testCase.expected)) {
 			t.Errorf("%+v: scopes = %q", testCase, actual)
 		}
 	}

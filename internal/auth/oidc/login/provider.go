@@ -55,6 +55,9 @@ type metadata struct {
 	DeviceEndpoint string   `json:"device_authorization_endpoint"`
 	TokenEndpoint  string   `json:"token_endpoint"`
 	Scopes         []string `json:"scopes_supported"`
+	PKCEMethods    []string `json:"code_challenge_methods_supported"`
+	// GraphHost is set by Microsoft Entra only.
+	GraphHost string `json:"msgraph_host"`
 }
 
 // keySet keeps the parameters of each key, known or not.
