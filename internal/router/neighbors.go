@@ -3,15 +3,19 @@ package router
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -20,6 +24,9 @@ import (
 // maxAddressCount is the number of addresses remembered for a neighbor.
 // Controllers that are cut off from each other may name different ones.
 const maxAddressCount = 3
+
+// proxyWarnings is shared, as the process has one HTTP proxy.
+var proxyWarnings = rate.Sometimes{Interval: time.Minute}
 
 // linkDialer keeps a link to one neighbor.
 type linkDialer struct {
@@ -87,7 +94,10 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) 
 	if err == nil {
 		err = r.serveLink(secured, peer)
 	}
-	if err != nil {
+	if _, isProxied := errors.AsType[netdial.ProxyError](err); isProxied && ctx.Err() == nil {
+		// Unlike a dead neighbor, an HTTP proxy's refusal shows nowhere else.
+		proxyWarnings.Do(func() { r.logger.Warn("link is not established", "peer_id", peer, "error", err) })
+	} else if err != nil {
 		r.logger.Debug("link is not established", "peer_id", peer, "error", err)
 	}
 	return err == nil

@@ -237,6 +237,8 @@ func (s *routerSelector) removeAttachment(now clock.Instant, a *Attachment, caus
 		s.err = fmt.Errorf("%w: router %q at %s: %w", apierror.Unavailable, r.Name, r.Address, cause)
 	} else if a.state == stateReady {
 		m.config.Logger.Warn("router connection lost", "router", r.Name, "error", cause)
+	} else if s.ingress == nil && r.retry.err == nil {
+		m.config.Logger.Warn("cannot connect to router", "router", r.Name, "error", cause)
 	}
 	r.retry.postpone(m, now, s.err)
 	if a.state == stateConnecting && a.isPolled {

@@ -3,6 +3,7 @@ package netdial
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -13,6 +14,8 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -25,6 +28,14 @@ const (
 	// maxResponseSize bounds a proxy's response header.
 	maxResponseSize = 16 << 10
 )
+
+// proxyPorts holds the default port of each supported scheme.
+var proxyPorts = map[string]string{"http": "80", "https": "443"}
+
+// ProxyError is the failure of the attempt through a proxy.
+type ProxyError struct{ error }
+
+func (e ProxyError) Unwrap() error { return e.error }
 
 // Dialer opens connections without TCP keepalive, because every protocol has its own heartbeat.
 // The zero value uses the proxy that HTTPS_PROXY and NO_PROXY select.
@@ -42,6 +53,7 @@ func Dial(ctx context.Context, address string) (net.Conn, error) { return Dialer
 
 // Dial connects to a HOST:PORT. With a proxy, it also tries a direct connection once the
 // proxy has failed or is slow, because a proxy rarely reaches a router on the site's own LAN.
+// The address must then be that of a router or a controller.
 func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 	findProxy := d.FindProxy
 	if findProxy == nil {
@@ -66,7 +78,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 	go func() {
 		conn, err := d.dialThroughProxy(ctx, proxy, address)
 		if err != nil {
-			err = fmt.Errorf("proxy=%s: %w", proxy.Host, err)
+			err = ProxyError{fmt.Errorf("proxy=%s: %w", proxy.Host, err)}
 			defer close(proxyFailed)
 		}
 		results <- result{conn, err}
@@ -77,7 +89,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 		case <-time.After(directFallbackDelay):
 		case <-ctx.Done():
 		}
-		conn, err := d.dialDirect(ctx, address)
+		conn, err := d.dialProbed(ctx, address)
 		results <- result{conn, err}
 	}()
 	first := <-results
@@ -96,8 +108,48 @@ func (d Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return second.conn, nil
 }
 
+// findEnvironmentProxy refuses a setting that httpproxy would ignore. Its error omits the value, which may hold a password.
 func findEnvironmentProxy(address string) (*url.URL, error) {
-	return httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: address})
+	config := httpproxy.FromEnvironment()
+	setting := config.HTTPSProxy
+	config.HTTPSProxy = "http://proxy.invalid"
+	if selected, err := config.ProxyFunc()(&url.URL{Scheme: "https", Host: address}); setting == "" || selected == nil {
+		return nil, err
+	}
+	if !strings.Contains(setting, "://") {
+		setting = "http://" + setting
+	}
+	proxy, err := url.Parse(setting)
+	if err != nil || proxy.Hostname() == "" || strings.Trim(proxy.Path, "/")+proxy.RawQuery+proxy.Fragment != "" {
+		return nil, errors.New("HTTPS_PROXY is invalid, expected http://[USER:PASSWORD@]HOST:PORT with USER and PASSWORD percent-encoded")
+	}
+	if proxyPorts[proxy.Scheme] == "" {
+		return nil, fmt.Errorf("HTTPS_PROXY has scheme=%.16q, expected http or https", proxy.Scheme)
+	}
+	return proxy, nil
+}
+
+// dialProbed connects directly once a first connection has shown a node's certificate. A firewall may
+// accept TCP for any address, and then close, stay silent or answer itself. The caller verifies the node.
+func (d Dialer) dialProbed(ctx context.Context, address string) (net.Conn, error) {
+	probe, err := d.dialDirect(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	isNode := false
+	err = tls.Client(probe, &tls.Config{
+		InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			isNode = slices.ContainsFunc(state.PeerCertificates[0].URIs, func(uri *url.URL) bool { return uri.Scheme == "holdfast" })
+			// An error ends the handshake in either case.
+			return errors.New("the certificate is not a Holdfast node's")
+		},
+	}).HandshakeContext(ctx)
+	probe.Close()
+	if !isNode {
+		return nil, fmt.Errorf("direct connection to %s: %w", address, err)
+	}
+	return d.dialDirect(ctx, address)
 }
 
 func (d Dialer) dialDirect(ctx context.Context, address string) (net.Conn, error) {
@@ -117,14 +169,7 @@ func (d Dialer) dialDirect(ctx context.Context, address string) (net.Conn, error
 }
 
 func (d Dialer) dialThroughProxy(ctx context.Context, proxy *url.URL, address string) (net.Conn, error) {
-	port, isSupported := map[string]string{"http": "80", "https": "443"}[proxy.Scheme]
-	if !isSupported {
-		return nil, fmt.Errorf("scheme=%q, expected http or https", proxy.Scheme)
-	}
-	if proxy.Port() != "" {
-		port = proxy.Port()
-	}
-	socket, err := d.dialDirect(ctx, net.JoinHostPort(proxy.Hostname(), port))
+	socket, err := d.dialDirect(ctx, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), proxyPorts[proxy.Scheme])))
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +203,9 @@ func requestTunnel(conn net.Conn, user *url.Userinfo, address string) error {
 	switch {
 	case err != nil:
 		return err
+	case response.StatusCode == http.StatusProxyAuthRequired:
+		return fmt.Errorf("CONNECT %s: status=%.64q: has_credentials=%t scheme=Basic proxy_schemes=%.64q",
+			address, response.Status, user != nil, strings.Join(response.Header.Values("Proxy-Authenticate"), ", "))
 	case response.StatusCode/100 != 2:
 		return fmt.Errorf("CONNECT %s: status=%.64q", address, response.Status)
 	case reader.Buffered() > 0:

@@ -3,6 +3,7 @@ package netdial
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http/httptrace"
@@ -37,6 +38,9 @@ func DialTimed(ctx context.Context, dial DialFunc, address string, timeout time.
 		},
 	}), address)
 	if err != nil && ctx.Err() != nil {
+		if failure, isProxied := errors.AsType[ProxyError](err); isProxied {
+			return nil, 0, fmt.Errorf("connect to %s: %w; %w", address, context.Cause(ctx), failure)
+		}
 		return nil, 0, fmt.Errorf("connect to %s: %w", address, context.Cause(ctx))
 	}
 	return socket, time.Since(*connectStart.Load()), err
