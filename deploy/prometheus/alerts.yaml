@@ -12,7 +12,7 @@ groups:
         expr: max(holdfast_logins_remaining_seconds) < 300 and max(holdfast_quorum) == 0
         labels: {severity: critical}
         annotations:
-          summary: Logins stop in {{ $value | humanizeDuration }}. Restore quorum or run holdfast cluster recover.
+          summary: Logins stop in {{ $value | humanizeDuration }}. Restore quorum or follow the runbook for a lost region.
       - alert: HoldfastNoController
         expr: absent(holdfast_ready == 1)
         for: 30s
@@ -35,46 +35,70 @@ groups:
         expr: holdfast_suspended{reason="diverged"} == 1
         labels: {severity: critical}
         annotations:
-          summary: Controllers hold different committed histories, and writes have stopped. holdfast cluster status names both sides.
+          summary: Controllers hold different committed histories, and writes have stopped. `holdfast cluster status` names both sides.
       - alert: HoldfastDiskUnverified
         expr: holdfast_suspended{reason="unverified_disk"} == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Controller {{ $labels.instance }} does not vote, because no witness vouches for its disk. See holdfast cluster status.
+          summary: Controller {{ $labels.instance }} does not vote, because no witness vouches for its disk. See `holdfast cluster status`.
       - alert: HoldfastClusterTimeOffset
         expr: max(abs(holdfast_cluster_time_offset_seconds)) > 30
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Cluster time is {{ $value | humanizeDuration }} off the controllers' wall clocks. Check the clocks, then run holdfast cluster step-time.
+          summary: Cluster time is {{ $value | humanizeDuration }} off the controllers' wall clocks. Check the clocks, then run `holdfast cluster step-time`.
       - alert: HoldfastNetworkOutage
         # One controller that hears no router may be the one that is cut off.
         expr: min(holdfast_network_outage) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No router is online, or no two routers have a path. holdfast cluster status names the fault.
+          summary: No router is online, or no two routers have a path. `holdfast cluster status` names the fault.
       - alert: HoldfastRouterUnreachable
         expr: max by (router, region) (holdfast_router_reachable) == 0 unless on () min(holdfast_network_outage) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Router {{ $labels.router }} is offline or cut off. holdfast get devices --router {{ $labels.router }} lists its devices.
+          summary: Router {{ $labels.router }} is offline or cut off. `holdfast get devices --router "{{$labels.router}}"` lists its devices.
       - alert: HoldfastRouterDuplicate
         expr: max by (router) (holdfast_router_duplicate) == 1
         labels: {severity: warning}
         annotations:
           summary: A second process uses the key of router {{ $labels.router }}. Enroll each router separately.
+      - alert: HoldfastRouterIncompatible
+        expr: max by (router) (holdfast_router_incompatible) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Router {{ $labels.router }} has an incompatible version. Install the controllers' release on it.
+      - alert: HoldfastRouterOverloaded
+        # A router's own endpoint has the same metrics, without the label router.
+        expr: max by (router) (holdfast_router_cpu_percent{router!=""}) >= 80 or max by (router) (holdfast_router_queue_delay_ms{router!=""}) >= 50
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Router {{ $labels.router }} is short of CPU, and cannot take another router's devices. Add a router or processors.
+      - alert: HoldfastCertificateExpiring
+        # Only the controller that renewed a router's certificate may know of the new one.
+        expr: max by (kind, name) (holdfast_certificate_remaining_seconds) < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.kind }} certificate of {{ $labels.name }} ends in {{ $value | humanizeDuration }}, and has not been renewed.
+      - alert: HoldfastIdentityCertificatesExpiring
+        expr: min(holdfast_identity_certificates_expiring) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The certificates of {{ $value }} identities end within 30 days. They renew when they connect, and `holdfast get devices` shows when each was last seen.
       - alert: HoldfastServiceOffline
-        # A service that had no terminator in the last day is unused, not offline.
+        # A service that had no host in the last day is unused, not offline.
         expr: |
-          max by (service) (holdfast_service_terminators_online) == 0
-          and max by (service) (max_over_time(holdfast_service_terminators_online[1d])) > 0
+          max by (service) (holdfast_service_reachable) == 0
+          and max by (service) (max_over_time(holdfast_service_reachable[1d])) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Service {{ $labels.service }} has no online terminator.
+          summary: Service {{ $labels.service }} has no host that other sites can reach.
       - alert: HoldfastSheddingLoad
         expr: sum by (instance) (rate(holdfast_requests_total{code="OVERLOADED"}[5m])) > 1
         for: 5m
@@ -90,9 +114,9 @@ groups:
         expr: increase(holdfast_access_log_dropped_events_total[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: The access log of controller {{ $labels.instance }} has lost events. holdfast audit --type dropped --no-follow says why.
+          summary: The access log of controller {{ $labels.instance }} has lost events. `holdfast audit --type dropped --no-follow` says why.
       - alert: HoldfastProviderKeyUnknown
         expr: sum by (provider) (increase(holdfast_oidc_unknown_key_refusals_total[10m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: Staff of OIDC provider {{ $labels.provider }} present tokens with an unknown key. Run holdfast oidc sync.
+          summary: Staff of OIDC provider {{ $labels.provider }} present tokens with an unknown key. Run `holdfast oidc sync "{{$labels.provider}}"`.

@@ -6,8 +6,8 @@ tests:
     input_series:
       - {series: 'holdfast_quorum{instance="c4"}', values: 1 1 0x10}
       - {series: 'holdfast_logins_remaining_seconds{instance="c4"}', values: 597 597 597-60x9}
-      - {series: 'holdfast_service_terminators_online{instance="c4", service="wms"}', values: 2 2 0x10}
-      - {series: 'holdfast_service_terminators_online{instance="c4", service="unused"}', values: 0x12}
+      - {series: 'holdfast_service_reachable{instance="c4", service="wms"}', values: 1 1 0x10}
+      - {series: 'holdfast_service_reachable{instance="c4", service="unused"}', values: 0x12}
     alert_rule_test:
       - {eval_time: 1m, alertname: HoldfastNoQuorum}
       - eval_time: 3m
@@ -20,12 +20,12 @@ tests:
         alertname: HoldfastLeaseRunningOut
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: Logins stop in 4m 57s. Restore quorum or run holdfast cluster recover.}
+            exp_annotations: {summary: Logins stop in 4m 57s. Restore quorum or follow the runbook for a lost region.}
       - eval_time: 4m
         alertname: HoldfastServiceOffline
         exp_alerts:
           - exp_labels: {severity: critical, service: wms}
-            exp_annotations: {summary: Service wms has no online terminator.}
+            exp_annotations: {summary: Service wms has no host that other sites can reach.}
   - name: an OIDC provider rotates its key at minute 3
     interval: 1m
     input_series:
@@ -36,7 +36,7 @@ tests:
         alertname: HoldfastProviderKeyUnknown
         exp_alerts:
           - exp_labels: {severity: critical, provider: corp}
-            exp_annotations: {summary: Staff of OIDC provider corp present tokens with an unknown key. Run holdfast oidc sync.}
+            exp_annotations: {summary: Staff of OIDC provider corp present tokens with an unknown key. Run `holdfast oidc sync "corp"`.}
   - name: one controller is cut off, a site fails at minute 2, and all transit routers at minute 6
     interval: 1m
     input_series:
@@ -51,10 +51,46 @@ tests:
         alertname: HoldfastRouterUnreachable
         exp_alerts:
           - exp_labels: {severity: warning, router: edge-1, region: east}
-            exp_annotations: {summary: Router edge-1 is offline or cut off. holdfast get devices --router edge-1 lists its devices.}
+            exp_annotations: {summary: Router edge-1 is offline or cut off. `holdfast get devices --router "edge-1"` lists its devices.}
       - {eval_time: 8m, alertname: HoldfastRouterUnreachable}
       - eval_time: 8m
         alertname: HoldfastNetworkOutage
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No router is online, or no two routers have a path. holdfast cluster status names the fault."}
+            exp_annotations: {summary: "No router is online, or no two routers have a path. `holdfast cluster status` names the fault."}
+  - name: routers are busy, late or incompatible, and certificates near their end
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_router_cpu_percent{instance="c1", router="busy"}', values: 85x70}
+      - {series: 'holdfast_router_cpu_percent{instance="c1", router="idle"}', values: 79x70}
+      - {series: 'holdfast_router_cpu_percent{instance="busy"}', values: 85x70}
+      - {series: 'holdfast_router_queue_delay_ms{instance="c1", router="late"}', values: 60x70}
+      - {series: 'holdfast_router_incompatible{instance="c1", router="old"}', values: 1x70}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c1", kind="router", name="renewed"}', values: 86400x70}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c2", kind="router", name="renewed"}', values: 30000000x70}
+      - {series: 'holdfast_certificate_remaining_seconds{instance="c1", kind="router", name="spare"}', values: 86400x70}
+      - {series: 'holdfast_identity_certificates_expiring{instance="c1"}', values: 3x70}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: HoldfastRouterOverloaded}
+      - eval_time: 6m
+        alertname: HoldfastRouterOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, router: busy}
+            exp_annotations: {summary: "Router busy is short of CPU, and cannot take another router's devices. Add a router or processors."}
+          - exp_labels: {severity: warning, router: late}
+            exp_annotations: {summary: "Router late is short of CPU, and cannot take another router's devices. Add a router or processors."}
+      - eval_time: 1m
+        alertname: HoldfastRouterIncompatible
+        exp_alerts:
+          - exp_labels: {severity: warning, router: old}
+            exp_annotations: {summary: Router old has an incompatible version. Install the controllers' release on it.}
+      - eval_time: 1m
+        alertname: HoldfastCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: router, name: spare}
+            exp_annotations: {summary: "The router certificate of spare ends in 1d 0h 0m 0s, and has not been renewed."}
+      - eval_time: 61m
+        alertname: HoldfastIdentityCertificatesExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The certificates of 3 identities end within 30 days. They renew when they connect, and `holdfast get devices` shows when each was last seen."}

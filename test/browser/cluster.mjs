@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { networkInterfaces, tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -79,6 +79,11 @@ export class Cluster {
     return stdout.trim();
   }
 
+  runInShell(identity, commandLine) {
+    const env = { ...process.env, PATH: `${dirname(executable)}:${process.env.PATH}`, HOLDFAST_IDENTITY: this.resolvePath(`${identity}.pem`) };
+    return promisify(execFile)("sh", ["-c", commandLine], { env });
+  }
+
   async enroll(name) {
     const token = await this.runAs("admin", "enrollment", "create", "--for", name);
     await this.runAs("admin", "enroll", "--token", token, "--out", this.resolvePath(`${name}.pem`));
@@ -107,8 +112,8 @@ export class Cluster {
   }
 
   // startConsole returns the login link.
-  async startConsole(identity, address, options) {
-    const child = this.startAs("console", identity, ["console", "--listen", address, "-o", "table"], { stdio: ["ignore", "pipe", "inherit"], ...options });
+  async startConsole(identity, address, options, flags = []) {
+    const child = this.startAs("console", identity, ["console", "--listen", address, "-o", "table", ...flags], { stdio: ["ignore", "pipe", "inherit"], ...options });
     const [line] = await once(createInterface(child.stdout), "line");
     return line.match(/http:\S+/)[0];
   }
@@ -137,6 +142,13 @@ export class Cluster {
     execFileSync("nft", ["-f", this.writeFile("partition.nft", `table inet partition { chain output { type filter hook output priority 0;
       meta skgid ${minorityGroupID} tcp dport { ${formatPorts(false)} } drop;
       meta skgid != ${minorityGroupID} tcp dport { ${formatPorts(true)} } drop; }; }\n`)]);
+  }
+
+  // dropTraffic drops what the processes of minorityGroupID send to the nodes with names, until healPartition.
+  dropTraffic(names) {
+    const ports = this.nodes.filter(({ name }) => names.includes(name)).map((node) => parsePort(node.api ?? node.address));
+    execFileSync("nft", ["-f", this.writeFile("partition.nft", `table inet partition { chain output { type filter hook output priority 0;
+      meta skgid ${minorityGroupID} tcp dport { ${ports} } drop; }; }\n`)]);
   }
 
   healPartition() {

@@ -62,13 +62,13 @@ test("search stays on screen, matches regions, and keeps text as text", async ()
 test("pages are linkable, and refreshes keep focus, selection and typed text", async () => {
   await fixture.openBySearch("scanner-ok");
   await waitForText(".verdict", /Online, and can connect/);
-  await waitForText('[data-key="Recent connections"]', /wms-host/);
+  await waitForText('[data-key="Connections"]', /wms-host/);
   await fixture.captureScreenshots("identity");
   await fixture.followLink(/^edge-1$/);
   await waitForText('[data-key="Devices"]', /scanner-ok/);
   await page.goBack();
   await page.reload();
-  await page.fill("form [name=service]", "wms");
+  await page.fill("input[name=service]:visible", "wms");
   await page.locator('[data-key="May reach"] a').first().focus();
   await page.evaluate(() => getSelection().selectAllChildren(document.querySelector('dd[data-key="Source address"]')));
   const readState = () => page.evaluate(() => [document.activeElement.href, String(getSelection()), document.forms[0].service.value]);
@@ -76,7 +76,7 @@ test("pages are linkable, and refreshes keep focus, selection and typed text", a
   assert.ok(expected.every(Boolean), `state = ${expected}`);
   await sleep(6000);
   assert.deepEqual(await readState(), expected);
-  await page.press("form [name=service]", "Enter");
+  await page.press("input[name=service]:visible", "Enter");
   await waitForText(".verdict", /Can connect to this service[^]*wms/);
   assert.match(await page.title(), /^scanner-ok · Devices can connect/);
 });
@@ -103,6 +103,7 @@ test("a partition leaves the console with the minority", async () => {
   await fixture.openBySearch("scanner-ok");
   await waitForText("#banner", /may be working there/);
   await waitForText(".verdict", /Cannot connect/);
+  await waitForText('[data-key="Connections"]', /The records of c1, c2, c3 are missing/);
   await fixture.captureScreenshots("partition-identity");
   cluster.healPartition();
   await showOverview();
@@ -110,6 +111,9 @@ test("a partition leaves the console with the minority", async () => {
 });
 
 test("the banner reports dead routers", async () => {
+  await cluster.killProcesses(["transit-1"]);
+  await waitForText("#headline", /^Devices can connect, but 1 router is faulty$/);
+  await fixture.captureScreenshots("one-transit");
   await cluster.killProcesses(transitNames);
   await waitForText("#headline", /^Devices cannot connect to other sites$/);
   await cluster.killProcesses(["edge-1", "edge-2", "edge-3"]);
@@ -178,7 +182,17 @@ test("the console follows a recovery to new controllers", async () => {
     if (/forced recovery/.test(banner)) fixture.pageErrors.push(`recovery is advised after a recovery: ${banner}`);
     assert.match(banner, /2 of 2 voters[^]*One more failure/);
   });
-  for (const name of majorityNames) await waitUntil(`${name} is removed`, () => cluster.runAs("admin", "cluster", "remove", name));
+  await waitForText("#findings", /Unreachable: c1, c2, c3[^]*replace the lost controllers/);
+  await fixture.captureScreenshots("recovered");
+  for (const name of majorityNames) {
+    await waitForText("#findings", new RegExp(`holdfast cluster remove ${name}`));
+    await waitUntil(`${name} is removed`, () => fixture.runSuggestions('#findings [data-key="quorum"]'));
+  }
+  await waitForText("#findings", /To survive another failure, replace the lost controllers/);
+  await fixture.openPage({ service: "wms" });
+  for (const title of ["Reached by", "Connections"]) await waitForText(`section[data-key="${title}"]`, /controller c1 was removed, so the records that it held are missing/);
+  await fixture.captureScreenshots("removed-controllers");
+  await showOverview();
   for (const name of ["c6", "c7", "c8"]) await cluster.addController(name);
   await waitForText("#members", /c6\s+Serving[^]*c7\s+Serving[^]*c8\s+Serving/);
   await waitForText("#findings", /5 of 5 voters/);

@@ -43,7 +43,8 @@ export class Fixture {
     this.traffic = setInterval(() => exchangeEcho(this.proxyAddresses["scanner-ok"]), 50);
     mkdirSync(outputDirectory, { recursive: true });
     this.browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
-    this.page = await this.browser.newPage({ viewport: desktopViewport });
+    this.page = await (await this.browser.newContext({ viewport: desktopViewport })).newPage();
+    this.page.on("dialog", (dialog) => dialog.accept());
     this.page.on("pageerror", (error) => this.pageErrors.push(error.stack));
     this.page.on("console", (message) => /Content Security Policy|Trusted/.test(message.text()) && this.pageErrors.push(message.text()));
     this.consoleAddress = await allocateAddress();
@@ -81,6 +82,33 @@ export class Fixture {
       await this.page.screenshot({ path: join(outputDirectory, `${name}-${suffix}.png`), fullPage: true });
       assert.equal(await this.page.evaluate(() => document.documentElement.scrollWidth), viewport.width, `width of ${name}-${suffix}`);
     }
+  }
+
+  openPage = (parameters) => this.page.evaluate((hash) => { location.hash = hash; }, String(new URLSearchParams(parameters)));
+
+  // collectPages follows "Next page" in the panel with title, and returns the key of every row.
+  async collectPages(title) {
+    const panel = this.page.locator(`section[data-key="${title}"]`);
+    const readKeys = () => panel.locator("tbody tr, .match").evaluateAll((rows) => rows.map((row) => row.dataset.key));
+    const keys = [];
+    for (let previous = ""; ;) {
+      const current = await waitUntil(`${title} shows another page`, async () => {
+        const shown = await readKeys();
+        assert.ok(shown.length > 0 && String(shown) !== previous);
+        return shown;
+      });
+      keys.push(...current);
+      previous = String(current);
+      if (await panel.getByText("Next page").count() === 0) return keys;
+      await panel.getByText("Next page").click();
+    }
+  }
+
+  // runSuggestions runs each command of selector in a shell, as the admin, and returns their number. It skips those with a placeholder.
+  async runSuggestions(selector) {
+    const commands = (await this.page.locator(`${selector} code`).allInnerTexts()).filter((text) => text.startsWith("holdfast ") && !/ [A-Z]{3}/.test(text));
+    for (const command of commands) await this.cluster.runInShell("admin", command);
+    return commands.length;
   }
 
   async provokeCauses() {

@@ -1,5 +1,6 @@
 // The banner and the tab's title: whether devices can connect, and the next step if they cannot.
 import { createElement, createProse, formatDuration, formatQuantity, setChildren, setKey } from "./dom.js";
+import { readVerdict } from "./parts.js";
 
 const createFinding = (key, ...sentences) => setKey(key, createElement("p", "", createProse(sentences.filter(Boolean).join(" "))));
 const createDetails = (summary, ...children) => setKey(summary, createElement("details", "", createElement("summary", "", summary), children));
@@ -28,7 +29,9 @@ export function assessCluster(status, network, elapsedMs) {
 const listSurvivors = (status) => status.members.filter((member) => member.reachable).map((member) => member.name);
 
 function createRecoveryAdvice(status) {
-  const command = `holdfast cluster recover --data-dir DIR --survivors ${listSurvivors(status).join(",")}`;
+  // The apostrophe is the only character of a name that a shell interprets.
+  const survivors = listSurvivors(status).join(",").replaceAll("'", "\\'");
+  const command = `holdfast cluster recover --data-dir DIR --survivors ${survivors}`;
   return createDetails("If they cannot be back in time: forced recovery", createElement("ol", "", [
     "Make sure that every other controller is off and stays off. Unreachable is not off: a majority behind a partition still accepts writes.",
     "Recovery loses every write that no survivor holds, and cannot be undone. Save the state first with `holdfast backup --out FILE`.",
@@ -39,7 +42,7 @@ function createRecoveryAdvice(status) {
 function listControllerFindings({ status, network, isMinority, isCutOff, reachability, majorityCount }) {
   if (status.quorum) {
     const tolerance = status.failureTolerance;
-    return createFinding("quorum", `${reachability}.`, tolerance > 0 ? `Quorum survives ${formatQuantity(tolerance, "more failure")}.` : "One more failure loses quorum.");
+    return createFinding("quorum", `${reachability}.`, tolerance > 0 ? `Quorum survives ${formatQuantity(tolerance, "more failure")}.` : "One more failure loses quorum.", status.nextStep);
   }
   if (!isMinority) {
     return createFinding("quorum", `${reachability}, which is a majority, but they have no quorum yet. An election takes a few seconds.`,
@@ -58,29 +61,22 @@ function listNetworkFindings({ network, outage }) {
   const { state, summary, nextStep } = network?.connectivity ?? {};
   const isPartial = state === "CONNECTIVITY_STATE_PARTIAL";
   if (outage) return createFinding("routers", outage, !isPartial && nextStep);
-  return isPartial && createFinding("routers", summary, nextStep);
+  return network?.verdict?.nextStep && createFinding("routers", summary, network.verdict.nextStep);
 }
 
 function describeHeadline({ status, network, outage, isMinority, isCutOff, loginsMs, dialsMs }) {
   const createCritical = (headline) => ({ severity: "critical", headline });
   if (isCutOff) return createCritical("Devices may be unable to connect: this console sees no quorum and no path between routers");
-  if (outage) return createCritical(network?.connectivity.onlineRouterCount > 0 ? "Devices cannot connect to other sites" : "Devices cannot connect");
+  if (outage) return createCritical(network?.verdict?.severity === "SEVERITY_CRITICAL" ? network.verdict.headline : "Devices cannot connect");
   if (dialsMs <= 0) return createCritical("Devices cannot connect: logins and new circuits have stopped. Open circuits continue.");
   if (loginsMs <= 0) return createCritical("Logins have stopped. Only devices with a session can connect.");
   const quorumPrefix = status.quorum ? "" : isMinority ? "Quorum is lost. " : "Waiting for quorum. ";
-  if (!network) return { severity: status.quorum ? "neutral" : "warning", headline: `${quorumPrefix}The state of routers and services is not known yet.` };
+  if (!network?.verdict) return { severity: status.quorum ? "neutral" : "warning", headline: `${quorumPrefix}The state of routers and services is not known yet.` };
 
-  const { affectedDeviceCount } = network.connectivity;
-  const hasFaultyController = status.quorum && status.members.some((member) => !member.reachable || !member.ready);
-  const [fault] = [
-    network.offlineServiceCount > 0 && `${formatQuantity(network.offlineServiceCount, "service is", "services are")} offline`,
-    affectedDeviceCount === 0 && network.faultyRouterCount > 0 && `${formatQuantity(network.faultyRouterCount, "router is", "routers are")} faulty`,
-    hasFaultyController && "a controller is down or not ready",
-  ].filter(Boolean);
-  const devices = affectedDeviceCount > 0 ? `${formatQuantity(affectedDeviceCount, "device")} cannot connect` : `Devices can ${status.quorum ? "" : "still "}connect`;
-  const conjunction = affectedDeviceCount > 0 ? "and" : "but";
-  const isHealthy = status.quorum && affectedDeviceCount === 0 && !fault;
-  return { severity: isHealthy ? "good" : "warning", headline: `${quorumPrefix}${devices}${fault ? `, ${conjunction} ${fault}` : ""}${quorumPrefix && "."}` };
+  const { severity, headline } = readVerdict(network.verdict);
+  if (!status.quorum) return { severity: severity === "good" ? "warning" : severity, headline: `${quorumPrefix}${headline.replace("Devices can ", "Devices can still ")}.` };
+  const hasFaultyController = severity === "good" && status.members.some((member) => !member.reachable || !member.ready);
+  return hasFaultyController ? { severity: "warning", headline: `${headline}, but a controller is down or not ready` } : { severity, headline };
 }
 
 function describeCountdown({ status, loginsMs, dialsMs }) {

@@ -73,8 +73,6 @@ export function createPanel(title, note, ...children) {
   return setKey(title, createElement("section", "panel", createElement("h2", "", title, createElement("small", "", note)), children));
 }
 
-export const formatListCount = (shownCount, totalCount) => (totalCount > shownCount ? `first ${shownCount} of ${formatCount(totalCount)}` : formatCount(totalCount));
-
 // formatTime returns "" for 0, and omits today's date.
 export function formatTime(timeMs) {
   if (!Number(timeMs)) return "";

@@ -1,7 +1,45 @@
-// The recent connections and denials of an identity, a service or a router.
-import { createBadge, createElement, createLink, createName, createNote, createObjectLink, createPanel, createProse, createTable, formatDuration, formatTime } from "./dom.js";
+// The connections and denials of an identity, a service or a router, in a period that the user chooses.
+import { createBadge, createElement, createLink, createName, createNote, createObjectLink, createPanel, createProse, formatCount, formatDuration, formatTime, setAttributes, setKey } from "./dom.js";
+import { createListPanel, pageByCursor, readParameters } from "./paging.js";
+import { createInput } from "./parts.js";
 
-export const eventLimit = 30;
+const eventLimit = 100;
+const hourMs = 60 * 60 * 1000;
+const defaultPeriod = "day";
+const periods = {
+  hour: { label: "1 hour", durationMs: hourMs },
+  day: { label: "24 hours", durationMs: 24 * hourMs },
+  week: { label: "7 days", durationMs: 7 * 24 * hourMs },
+  all: { label: "All records", durationMs: 0 },
+};
+
+const readPeriod = () => (Object.hasOwn(periods, readParameters().get("period")) ? readParameters().get("period") : defaultPeriod);
+
+// buildPeriodFilter leaves a period with no end to the controller's clock.
+function buildPeriodFilter(subject) {
+  const { durationMs } = periods[readPeriod()];
+  const untilMs = Date.parse(readParameters().get("until"));
+  return untilMs ? { subject, fromMs: durationMs && untilMs - durationMs, before: { timeMs: untilMs } } : { subject, sinceMs: durationMs };
+}
+
+// buildEventRequest continues from the cursor in the parameter before.TYPE, if there is one.
+export function buildEventRequest(subject, type) {
+  const [timeMs, sequence, ...controller] = readParameters().get(`before.${type}`)?.split(" ") ?? [];
+  return { ...buildPeriodFilter(subject), types: [type], limit: eventLimit, ...(timeMs && { before: { timeMs, sequence, controller: controller.join(" ") } }) };
+}
+
+export const buildCallerRequest = (service) => ({ filter: buildPeriodFilter(service), after: readParameters().get("after") ?? "" });
+
+// createPeriodForm keeps the parameters that name the page, and returns every list to its first page.
+export function createPeriodForm() {
+  const kept = [...readParameters()].filter(([name]) => ["identity", "service", "router"].includes(name));
+  const options = Object.entries(periods).map(([value, { label }]) => setAttributes(createElement("option", "", label), { value, ...(value === readPeriod() && { selected: "" }) }));
+  return setKey("period", createElement("form", "",
+    kept.map(([name, value]) => setKey(name, createInput({ type: "hidden", name, value }))),
+    createElement("label", "", "Period ", setAttributes(createElement("select", "", options), { name: "period" })),
+    createElement("label", "", "ending now, or at ", createInput({ type: "datetime-local", name: "until", value: readParameters().get("until") ?? "" })),
+    createElement("button", "", "Show")));
+}
 
 const byteUnits = ["B", "kB", "MB", "GB", "TB"];
 
@@ -12,18 +50,31 @@ function formatBytes(count) {
 
 const formatElapsed = (durationMs) => (durationMs < 1000 ? `${durationMs} ms` : durationMs < 60000 ? `${(durationMs / 1000).toFixed(1)} s` : `${formatDuration(durationMs)} min`);
 
+// listGaps says which records of the period a response lacks.
+function listGaps({ events, gaps, unreachedControllers }, error) {
+  return [
+    error && `this list is out of date (${error.code})`,
+    unreachedControllers.length > 0 && `the records of ${unreachedControllers.join(", ")} are missing, because this console does not reach them`,
+    ...gaps,
+    ...events.filter(({ type }) => type === "dropped").map(({ timeMs, count, detail }) => `${formatCount(count)} events were lost before ${formatTime(timeMs)}: ${detail}`),
+  ].filter(Boolean).map((gap) => createElement("p", "gap", createProse(`${gap}.`)));
+}
+
 // createEventPanel takes a result of pollRoute. It omits the column named by kind, which would repeat the page's name.
-function createEventPanel(title, kind, { response, error }, selectEvents, columns) {
+function createEventPanel(title, kind, { response, error }, { selectEvents = (events) => events, pageEvents, columns }) {
   if (!response) return createPanel(title, "", createNote(error ? `Not available now (${error.code}).` : "Loading"));
-  const events = selectEvents(response.events);
+  const events = selectEvents(response.events.filter(({ type }) => type !== "dropped"));
   // An identity is also the subject of the circuits that it hosts, whose callers differ.
   const isRedundant = (heading) => heading.toLowerCase() === kind && kind !== "identity";
   const shown = Object.entries(columns).filter(([heading]) => !isRedundant(heading));
   const rows = events.map((event) => ({ key: event.circuit || `${event.controller} ${event.sequence}`, cells: shown.map(([, createCell]) => createCell(event)) }));
-  const unreached = response.unreachedControllers;
-  const note = error ? `out of date (${error.code})` : unreached.length > 0 && `without the records of ${unreached.join(", ")}`;
-  return createPanel(title, note, rows.length > 0 ? createElement("div", "scroll list", createTable(shown.map(([heading]) => heading), rows)) : createNote("None recorded."));
+  return createListPanel(title, pageEvents(response, rows.length), shown.map(([heading]) => heading), rows, { emptyText: "None recorded in this period.", footer: listGaps(response, error) });
 }
+
+const pageByTime = (type) => ({ events, truncated }, shownCount) => {
+  const last = events.at(-1);
+  return pageByCursor(`before.${type}`, shownCount, truncated && `${last.timeMs} ${last.sequence} ${last.controller}`);
+};
 
 const commonColumns = {
   Time: (event) => createName(formatTime(event.timeMs)),
@@ -33,10 +84,26 @@ const commonColumns = {
 };
 
 export function createDenialsPanel(kind, result) {
-  return createEventPanel("Recent denials", kind, result, (events) => events, {
-    ...commonColumns,
-    Reason: (event) => createElement("p", "prose", createProse(event.detail || event.errorCode)),
-    Diagnosis: ({ identity, service }) => identity && service && createLink({ identity, service }, "Check"),
+  return createEventPanel("Denials and failed dials", kind, result, {
+    pageEvents: pageByTime("denial"),
+    columns: {
+      ...commonColumns,
+      Reason: (event) => createElement("p", "prose", createProse(event.detail || event.errorCode)),
+      Diagnosis: ({ identity, service }) => identity && service && createLink({ identity, service }, "Check"),
+    },
+  });
+}
+
+function pageCallers({ events, callerCount, isCountPartial }, shownCount) {
+  const { note, links } = pageByCursor("after", shownCount, callerCount > shownCount && events.at(-1).identity);
+  return { links, note: callerCount > shownCount ? `${note}: ${isCountPartial ? "at least " : ""}${formatCount(callerCount)} from here on` : note };
+}
+
+export function createCallersPanel(result) {
+  const { Identity, Time, Router } = commonColumns;
+  return createEventPanel("Reached by", "service", result, {
+    pageEvents: pageCallers,
+    columns: { Identity, "Last event": Time, Router, Source: (event) => event.sourceAddress && createName(event.sourceAddress) },
   });
 }
 
@@ -51,12 +118,16 @@ function createOutcomeBadge({ phase, reason }) {
 }
 
 export function createCircuitsPanel(kind, result) {
-  return createEventPanel("Recent connections", kind, result, selectCircuits, {
-    ...commonColumns,
-    State: createOutcomeBadge,
-    Host: (event) => event.host && createName(event.host),
-    Source: (event) => event.sourceAddress && createName(event.sourceAddress),
-    Duration: (event) => event.durationMs !== undefined && createName(formatElapsed(Number(event.durationMs))),
-    "Sent / received": (event) => event.phase === "end" && createName(`${formatBytes(event.sentBytes ?? 0)} / ${formatBytes(event.receivedBytes ?? 0)}`),
+  return createEventPanel("Connections", kind, result, {
+    selectEvents: selectCircuits,
+    pageEvents: pageByTime("circuit"),
+    columns: {
+      ...commonColumns,
+      State: createOutcomeBadge,
+      Host: (event) => event.host && createName(event.host),
+      Source: (event) => event.sourceAddress && createName(event.sourceAddress),
+      Duration: (event) => event.durationMs !== undefined && createName(formatElapsed(Number(event.durationMs))),
+      "Sent / received": (event) => event.phase === "end" && createName(`${formatBytes(event.sentBytes ?? 0)} / ${formatBytes(event.receivedBytes ?? 0)}`),
+    },
   });
 }

@@ -4,6 +4,7 @@ import { buildHistoryRequest, mergeHistories, renderCharts } from "./charts.js";
 import { setChildren } from "./dom.js";
 import { renderNetwork } from "./network.js";
 import { startPages } from "./page.js";
+import { readOffsets } from "./paging.js";
 import { pollRoute } from "./request.js";
 import { startSearch } from "./search.js";
 import { renderCapabilities, renderMembers } from "./status.js";
@@ -43,7 +44,6 @@ function updateCharts() {
 }
 
 watchRoute("status", { intervalMs: 1000 }, renderMembers);
-watchRoute("network", { intervalMs: 2000 }, renderNetwork);
 watchRoute("history", { intervalMs: 2000, buildRequest: buildHistoryRequest }, (response) => {
   mergeHistories(response);
   updateCharts();
@@ -51,7 +51,8 @@ watchRoute("history", { intervalMs: 2000, buildRequest: buildHistoryRequest }, (
 setInterval(updateBanner, 250);
 windowSelect.addEventListener("change", updateCharts);
 startSearch();
-startPages((name) => {
+startPages((name, signal) => {
   pageName = name;
+  watchRoute("network", { intervalMs: 2000, buildRequest: () => ({ offsets: readOffsets() }), signal }, renderNetwork);
   updateBanner();
 });

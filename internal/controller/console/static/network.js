@@ -1,6 +1,7 @@
 // The router map, and the lists of faulty routers and services.
-import { createElement, createName, createNote, createObjectLink, createObjectLinks, createPanel, createProse, createSVG, createTable, formatCount, formatListCount, formatQuantity, formatRoute, formatTime, setChildren, sumBy } from "./dom.js";
-import { createStateBadge, healthStyles, serviceStyles } from "./states.js";
+import { createElement, createName, createNote, createObjectLink, createObjectLinks, createPanel, createProse, createSVG, formatCount, formatQuantity, formatRoute, formatTime, setChildren, sumBy } from "./dom.js";
+import { createListPanel, pageByOffset } from "./paging.js";
+import { createStateBadge, selectRouterStyle, serviceStyles } from "./states.js";
 
 const layout = { halfWidth: 660, fullWidth: 1360, minRegionWidth: 205, gap: 12, padding: 12, transitPitch: 17, lanePitch: 22, maxLinkCount: 6, barHeight: 10 };
 
@@ -23,9 +24,9 @@ function createEdgeBar(region, y, width) {
 function createRegion(region, { x, y, width, height, transitsPerRow }) {
   const createLabel = (className, top, text) => createSVG("text", { class: className, x: layout.padding, y: top }, text);
   const transits = region.transitRouters.map((router, index) => createSVG("a", { href: formatRoute({ router: router.name }) }, createSVG("circle", {
-    class: `mark ${healthStyles[router.health].severity}${router.draining ? " draining" : ""}`, r: 6,
+    class: `mark ${selectRouterStyle(router).severity}${router.draining ? " draining" : ""}`, r: 6,
     cx: layout.padding + 6 + (index % transitsPerRow) * layout.transitPitch, cy: 56 + Math.floor(index / transitsPerRow) * layout.transitPitch,
-  }, createSVG("title", {}, `${router.name}: ${healthStyles[router.health].label}${router.draining ? ", draining" : ""}, ${describeLinks(router)} transit links up`))));
+  }, createSVG("title", {}, `${router.name}: ${selectRouterStyle(router).label}${router.draining ? ", draining" : ""}, ${describeLinks(router)} transit links up`))));
   const offlineTransitCount = region.transitRouters.filter(({ health }) => health === "ROUTER_HEALTH_OFFLINE").length;
   const faults = [[region.offlineEdgeCount, "offline"], [region.degradedEdgeCount, "degraded"]]
     .filter(([count]) => count > 0).map(([count, label]) => `${formatCount(count)} ${label}`).join(", ");
@@ -78,31 +79,31 @@ function createMap(regions, links) {
 }
 
 function createFaultyRouters({ faultyRouters, faultyRouterCount }) {
-  return createPanel("Faulty routers", formatListCount(faultyRouters.length, faultyRouterCount), createElement("div", "scroll list",
-    createTable(["Router", "State", "Affects", "Role", "Transit links up", "Last seen"], faultyRouters.map((router) => ({
-      key: router.name,
-      cells: [
-        createObjectLink("router", router.name), createStateBadge(healthStyles[router.health]), formatQuantity(router.affectedDeviceCount, "device"),
-        [router.transit ? "transit" : "edge", router.region && [", ", createName(router.region)]], describeLinks(router), formatTime(router.lastSeenMs),
-      ],
-    })))));
+  const paging = pageByOffset("faultyRouters", faultyRouters.length, faultyRouterCount);
+  return createListPanel("Faulty routers", paging, ["Router", "State", "Affects", "Role", "Transit links up", "Last seen"], faultyRouters.map((router) => ({
+    key: router.name,
+    cells: [
+      createObjectLink("router", router.name), createStateBadge(selectRouterStyle(router)), formatQuantity(router.affectedDeviceCount, "device"),
+      [router.transit ? "transit" : "edge", router.region && [", ", createName(router.region)]], describeLinks(router), formatTime(router.lastSeenMs),
+    ],
+  })));
 }
 
 function createOfflineServices({ offlineServices, offlineServiceCount }) {
-  return createPanel("Offline services", formatListCount(offlineServices.length, offlineServiceCount), createElement("div", "scroll list",
-    createTable(["Service", "State", "Hosts"], offlineServices.map(({ name, hosts }) => ({
-      key: name,
-      cells: [
-        createObjectLink("service", name), createStateBadge(serviceStyles.SERVICE_STATE_OFFLINE),
-        hosts.map(({ detail }) => createElement("p", "prose", createProse(detail))),
-      ],
-    })))));
+  const paging = pageByOffset("offlineServices", offlineServices.length, offlineServiceCount);
+  return createListPanel("Offline services", paging, ["Service", "State", "Hosts"], offlineServices.map(({ name, hosts, hostCount }) => ({
+    key: name,
+    cells: [
+      createObjectLink("service", name), createStateBadge(serviceStyles.SERVICE_STATE_OFFLINE),
+      [hosts.map(({ detail }) => createElement("p", "prose", createProse(detail))), hostCount > hosts.length && createNote(`Its page has ${formatCount(hostCount - hosts.length)} more.`)],
+    ],
+  })));
 }
 
-function createUnusedList(kind, condition, names, totalCount) {
+function createUnusedList(kind, condition, list, names, totalCount) {
   return totalCount > 0 && createElement("details", "",
     createElement("summary", "", `${formatQuantity(totalCount, kind)} ${condition}`),
-    createElement("p", "", createObjectLinks(kind, names), totalCount > names.length && ` and ${formatCount(totalCount - names.length)} more`));
+    createElement("p", "", createObjectLinks(kind, names)), pageByOffset(list, names.length, totalCount).links);
 }
 
 export function renderNetwork(network) {
@@ -113,6 +114,6 @@ export function renderNetwork(network) {
   setChildren("map", routerCount > 0 ? createMap(network.regions, links) : createNote("No router has enrolled."));
   setChildren("faults", network.faultyRouterCount > 0 && createFaultyRouters(network), network.offlineServiceCount > 0 && createOfflineServices(network));
   setChildren("unused", network.unhostedServiceCount + network.unenrolledRouterCount > 0 && createPanel("Not in use yet", "no outage",
-    createUnusedList("service", "never hosted", network.unhostedServices, network.unhostedServiceCount),
-    createUnusedList("router", "not enrolled", network.unenrolledRouters, network.unenrolledRouterCount)));
+    createUnusedList("service", "never hosted", "unhostedServices", network.unhostedServices, network.unhostedServiceCount),
+    createUnusedList("router", "not enrolled", "unenrolledRouters", network.unenrolledRouters, network.unenrolledRouterCount)));
 }

@@ -1,8 +1,16 @@
 // The parts that the pages of identities, services and routers share.
-import { createElement, createName, createProse, joinNodes, setKey } from "./dom.js";
+import { createElement, createName, createProse, formatCount, joinNodes, setAttributes, setKey } from "./dom.js";
 
-// createVerdict appends paragraphs to detail and nextStep, which are optional.
-export function createVerdict(severity, headline, { detail, nextStep }, ...paragraphs) {
+const severities = { SEVERITY_GOOD: "good", SEVERITY_WARNING: "warning", SEVERITY_CRITICAL: "critical" };
+
+// readVerdict returns a controller's Verdict with the class of its severity. An absent one claims nothing.
+export function readVerdict(verdict = { headline: "The controller gives no verdict" }) {
+  return { ...verdict, severity: severities[verdict.severity] ?? "neutral" };
+}
+
+// createVerdict appends paragraphs to a Verdict.
+export function createVerdict(verdict, ...paragraphs) {
+  const { severity, headline, detail, nextStep } = readVerdict(verdict);
   return setKey("verdict", createElement("section", `verdict ${severity}`,
     createElement("h2", "", headline),
     detail && setKey("detail", createElement("p", "", createProse(detail.replace(/\.?$/, ".")))),
@@ -19,3 +27,16 @@ export function createFacts(facts) {
 export const createColumns = (...panels) => createElement("div", "columns", panels);
 
 export const createNames = (names) => joinNodes(names.map(createName));
+
+const maxUnfoldedCount = 10;
+
+// createFoldedList joins nodes, and folds those of a long list away.
+export function createFoldedList(nodes) {
+  const folded = nodes.slice(maxUnfoldedCount);
+  return [
+    joinNodes(nodes.slice(0, maxUnfoldedCount)),
+    folded.length > 0 && createElement("details", "", createElement("summary", "", `${formatCount(folded.length)} more`), joinNodes(folded)),
+  ];
+}
+
+export const createInput = (attributes) => setAttributes(createElement("input"), attributes);

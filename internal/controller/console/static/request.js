@@ -1,16 +1,19 @@
 const requestTimeoutMs = 8000;
+// A search of the access log may read all of it.
+const searchTimeoutMs = 120000;
 
 const createFailure = (code, message) => Object.assign(new Error(message), { code });
 
 // fetchData rejects with an Error whose code is an API error code, SIGNED_OUT or DISCONNECTED.
-export async function fetchData(route, request = {}) {
+export async function fetchData(route, request = {}, method = "GET") {
+  const timeoutMs = ["events", "callers"].includes(route) ? searchTimeoutMs : requestTimeoutMs;
   let response;
   try {
     const query = new URLSearchParams({ request: JSON.stringify(request) });
-    response = await fetch(`data/${route}?${query}`, { signal: AbortSignal.timeout(requestTimeoutMs) });
+    response = await fetch(`data/${route}?${query}`, { method, signal: AbortSignal.timeout(timeoutMs) });
     if (response.ok) return await response.json();
   } catch (cause) {
-    if (cause.name === "TimeoutError") throw createFailure("UNAVAILABLE", `no response within ${requestTimeoutMs / 1000} s`);
+    if (cause.name === "TimeoutError") throw createFailure("UNAVAILABLE", `no response within ${timeoutMs / 1000} s`);
     throw createFailure("DISCONNECTED", "no connection to holdfast console");
   }
   // Only the proxy refuses with status 401 and a body that is not JSON.

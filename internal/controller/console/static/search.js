@@ -1,22 +1,35 @@
-import { createBadge, createElement, createLink, createNote, formatListCount, setAttributes, setChildren, setKey } from "./dom.js";
+import { createBadge, createElement, createLink, createNote, createPanel, formatCount, setAttributes, setChildren, setKey } from "./dom.js";
+import { pageByOffset } from "./paging.js";
 import { fetchData } from "./request.js";
 
 const refreshIntervalMs = 3000;
+const maxSuggestionCount = 20;
 const kinds = {
   KIND_IDENTITY: { parameter: "identity", title: "Identities" },
   KIND_SERVICE: { parameter: "service", title: "Services" },
   KIND_ROUTER: { parameter: "router", title: "Routers" },
 };
-const flagSeverities = { blocked: "critical", offline: "critical", draining: "warning" };
+const flagSeverities = { blocked: "critical", offline: "critical", "cut off": "critical", "incompatible version": "critical", degraded: "warning", draining: "warning" };
 
-function createGroup({ kind, matchCount, matches }) {
-  const { parameter, title } = kinds[kind];
-  const createMatch = ({ name, attributes, flags }) => setAttributes(createLink({ [parameter]: name }, [
+function createMatches(kind, matches) {
+  return matches.map(({ name, attributes, flags }) => setAttributes(createLink({ [kinds[kind].parameter]: name }, [
     createElement("b", "", name), createElement("span", "muted", attributes.join(" ")),
     flags.map((flag) => createBadge(flagSeverities[flag] ?? "neutral", flag)),
-  ]), { class: "match", "data-key": name });
+  ]), { class: "match", "data-key": name }));
+}
+
+function createSuggestions({ kind, matchCount, matches }, query) {
   return setKey(kind, createElement("section", "",
-    createElement("h2", "", title, createElement("small", "", formatListCount(matches.length, matchCount))), matches.map(createMatch)));
+    createElement("h2", "", kinds[kind].title, createElement("small", "", formatCount(matchCount))), createMatches(kind, matches.slice(0, maxSuggestionCount)),
+    matchCount > maxSuggestionCount && setAttributes(createLink({ search: query }, `Show all ${formatCount(matchCount)}`), { class: "match" })));
+}
+
+// createSearchSections makes the page of all matches.
+export function createSearchSections({ groups }) {
+  return groups.map(({ kind, matchCount, matches }) => {
+    const { note, links } = pageByOffset(kind, matches.length, matchCount);
+    return createPanel(kinds[kind].title, note, createElement("div", "scroll list", createMatches(kind, matches)), links);
+  });
 }
 
 async function createResults(query) {
@@ -25,7 +38,7 @@ async function createResults(query) {
     // An exact name comes first. Otherwise the smallest group is the most specific.
     const rankGroup = ({ matches, matchCount }) => (matches[0].name === query ? 0 : matchCount);
     groups.sort((a, b) => rankGroup(a) - rankGroup(b));
-    return groups.length > 0 ? groups.map(createGroup) : createNote(`Nothing matches “${query}”.`);
+    return groups.length > 0 ? groups.map((group) => createSuggestions(group, query)) : createNote(`Nothing matches “${query}”.`);
   } catch (error) {
     return createElement("p", "failure", error.code === "INVALID_ARGUMENT" ? error.message : `Search is not available now (${error.code}).`);
   }

@@ -1,13 +1,10 @@
 // The label and the severity of each state of a router, a service and a device.
 import { createBadge } from "./dom.js";
 
-export const healthStyles = {
-  ROUTER_HEALTH_ONLINE: { severity: "good", label: "Online" },
-  ROUTER_HEALTH_DEGRADED: { severity: "warning", label: "Degraded" },
-  ROUTER_HEALTH_OFFLINE: { severity: "critical", label: "Offline" },
-  ROUTER_HEALTH_ISOLATED: { severity: "critical", label: "Cut off" },
-  ROUTER_HEALTH_NOT_ENROLLED: { severity: "neutral", label: "Not enrolled" },
-};
+const healthSeverities = { ROUTER_HEALTH_ONLINE: "good", ROUTER_HEALTH_DEGRADED: "warning", ROUTER_HEALTH_OFFLINE: "critical", ROUTER_HEALTH_ISOLATED: "critical" };
+
+// selectRouterStyle takes a RouterSummary.
+export const selectRouterStyle = ({ health, state }) => ({ severity: healthSeverities[health] ?? "neutral", label: state.charAt(0).toUpperCase() + state.slice(1) });
 
 export const serviceStyles = {
   SERVICE_STATE_ONLINE: { severity: "good", label: "Online" },

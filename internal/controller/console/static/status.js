@@ -48,6 +48,8 @@ export function renderMembers(status) {
   setChildren("members", createTable(["Name", "State", "Region", "Version", "Index", "Login lease", "Routers", "Circuits"], rows));
   setChildren("members-note", `epoch ${status.clusterEpoch} · failure tolerance ${status.failureTolerance}`);
   setChildren("cluster", `cluster ${status.clusterId}`);
+  setChildren("caller", status.caller && ["Signed in as ", createElement("b", "", createName(status.caller)), ` (${status.callerRole})`]);
+  document.body.classList.toggle("may-block", ["admin", "helpdesk"].includes(status.callerRole));
   // The banner already reports the loss of quorum.
   const warnings = status.warnings.filter((warning) => !warning.startsWith("no quorum"));
   setChildren("warnings", warnings.map((warning) => createElement("li", "", createProse(warning))));
