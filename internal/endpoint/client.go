@@ -204,6 +204,15 @@ func (s *Stream) IsRefused() bool {
 func (s *Stream) HandleRouteFailed(now clock.Instant, route protocol.Route) {
 	if route < protocol.RouteBoth {
 		s.side.getRoutes().RecordFailure(now, stream.Route(route))
+		s.activate().LeaveFailedRoute(now)
+		s.update(now)
+	}
+}
+
+// Retransmit follows the return of a dialed stream's listener, to which its segments were not sent.
+func (s *Stream) Retransmit(now clock.Instant) {
+	if s.hasDeadline() && !s.HasEnded() {
+		s.activate().Retransmit(now)
 		s.update(now)
 	}
 }

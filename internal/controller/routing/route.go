@@ -74,6 +74,10 @@ func (f *routeFinder) findPair(key routeKey, hints constraints) [2]path {
 	}
 	for _, avoidsRegions := range [...]bool{true, false} {
 		for kept := range pair {
+			if pair[kept].isUnconfirmed && !pair[0].isUnconfirmed {
+				// The live egress must not get the detour.
+				continue
+			}
 			if other := f.findDisjointPath(&pair[kept], &pair[1-kept], hints, avoidsRegions); !other.isEmpty() {
 				return [2]path{pair[kept], other}
 			}

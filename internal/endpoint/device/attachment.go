@@ -208,6 +208,8 @@ func (a *Attachment) handleMessage(now clock.Instant, payload []byte) error {
 		if channel := a.channels.Get(body.RouteFailed.GetChannel()); channel != nil {
 			channel.handleRouteFailed(now, protocol.Route(min(body.RouteFailed.Route, uint32(protocol.RouteBoth))))
 		}
+	case *wirev1.EdgeMessage_Reachability:
+		m.handleReachability(now, a, body.Reachability)
 	case *wirev1.EdgeMessage_Close:
 		if channel := a.channels.Get(body.Close.GetChannel()); channel != nil {
 			channel.handleClose(now, body.Close)

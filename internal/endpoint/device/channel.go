@@ -46,8 +46,6 @@ type Channel struct {
 
 	// tokenSerial numbers the token of the open.
 	tokenSerial uint32
-	// failedRoutes has a bit for each route of this circuit that has lost the open.
-	failedRoutes uint8
 	// hasSentOpen and isAnswered describe this circuit.
 	hasSentOpen, isAnswered bool
 	// mayHaveReachedHost is false only if the ingress refused every earlier circuit as unsent.
@@ -86,8 +84,10 @@ func (c *Channel) machine() *Machine { return c.remote.target.machine }
 
 func (c *Channel) isDetached() bool { return c.attachment == nil }
 
-// isSilent reports whether the stream is a dial whose open is overdue.
-func (c *Channel) isSilent() bool { return c.dial != nil && c.dial.isSilent && !c.isAnswered }
+// isSuspended reports whether the stream sends nothing, because the ingress does not reach its listener.
+func (c *Channel) isSuspended() bool {
+	return c.attachment == c.machine().selection.ingress && c.remote.target.isUnreachable(c.remote.binding)
+}
 
 // attach opens a circuit through a, and returns the expected round trip to the listener.
 func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
@@ -98,7 +98,6 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	c.attachment = a
 	c.number = a.lastChannel
 	c.attachedAt = now
-	c.failedRoutes = 0
 	c.overdueAt = 0
 	c.isAnswered = false
 	if a.isSuspect {
@@ -137,7 +136,7 @@ func (c *Channel) forgetCircuit() {
 // SendSegment implements endpoint.Owner.
 func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.Flags, segment []byte) {
 	a := c.attachment
-	if a == nil {
+	if a == nil || c.isSuspended() {
 		return
 	}
 	header := protocol.ChannelHeader{Channel: c.number, Route: route}
@@ -187,7 +186,7 @@ func (c *Channel) computeMoveTime() clock.Instant {
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
-	if c.attachment != nil {
+	if c.attachment != nil && !c.remote.target.isGone(c.remote.binding) {
 		c.attachment.expect(now)
 		c.checkForwarding(now)
 	}
@@ -272,17 +271,12 @@ func (c *Channel) handleTimer(now clock.Instant) {
 	c.scheduleCheck(now)
 }
 
+// handleRouteFailed takes protocol.RouteBoth as the ingress's verdict that the listener is gone.
 func (c *Channel) handleRouteFailed(now clock.Instant, route protocol.Route) {
-	const bothRoutes = 1<<protocol.RouteFirst | 1<<protocol.RouteSecond
 	c.recordForwarding(now)
-	hadRoute := c.failedRoutes&bothRoutes != bothRoutes
-	c.failedRoutes |= 1 << route
-	if route == protocol.RouteBoth {
-		c.failedRoutes = bothRoutes
-	}
 	c.stream.HandleRouteFailed(now, route)
-	if c.dial != nil && !c.isAnswered && hadRoute && c.failedRoutes&bothRoutes == bothRoutes {
-		c.dial.handleSilence(now, apierror.New(apierror.NoPath, "no route reaches host_id=%d of service %q", c.remote.hostID, c.dial.Service))
+	if c.dial != nil && route == protocol.RouteBoth {
+		c.dial.leaveListener(now)
 	}
 }
 

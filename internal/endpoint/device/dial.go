@@ -55,8 +55,6 @@ type dial struct {
 	channel *Channel
 	// timer runs while channel is unanswered.
 	timer clock.Timer
-	// isSilent says that the answer to the open of channel is overdue.
-	isSilent bool
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
 	excluded    []ids.Binding
 	awaitsOffer bool
@@ -199,6 +197,10 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 		d.finish(nil, d.err)
 		return true
 	}
+	if t.hasOnlyUnreachable(now) {
+		d.err = apierror.New(apierror.Unavailable, "no host of service %q answers", t.name)
+		return false
+	}
 	d.awaitsOffer = true
 	if len(d.excluded) > 0 {
 		// The ingress's cache has had its chance if this offer is younger than the dial.
@@ -228,7 +230,6 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	channel.stream = stream
 	channel.remote = t.addStream(listener)
 	d.channel = channel
-	d.isSilent = false
 	ingress := m.selection.ingress
 	ingress.presentToken()
 	if t.isOutranked(listener) {
@@ -241,33 +242,25 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	return nil
 }
 
+// handleTimeout makes new dials prefer other listeners. Early data waits, since the host may have it.
 func (d *dial) handleTimeout(now clock.Instant) {
-	if d.channel.stream.IsAnswered() {
-		return
-	}
-	d.handleSilence(now, apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", d.channel.remote.hostID, d.Service))
-}
-
-// handleSilence makes new dials prefer other listeners, and keeps the offer current. A dial without
-// early data moves if there is another listener. One with early data gives up only on an offline one.
-func (d *dial) handleSilence(now clock.Instant, cause error) {
-	t := d.target
-	m := t.machine
-	binding := d.channel.remote.binding
-	d.err = cause
-	d.isSilent = true
-	if listener := t.findOffered(binding); listener != nil {
+	if listener := d.target.findOffered(d.channel.remote.binding); listener != nil && !d.channel.stream.IsAnswered() {
 		listener.avoidedUntil = now.Add(settleTime)
 	}
-	if len(d.EarlyData) == 0 && t.selectListener(now, append(slices.Clip(d.excluded), binding)) != nil {
-		d.channel.stream.Fail(now, cause)
-		return
+	if len(d.EarlyData) == 0 {
+		d.leaveListener(now)
+	} else if !d.channel.stream.IsAnswered() {
+		d.err = d.channel.remote.newSilenceError()
 	}
-	// Each check costs a resolve, so an open that is queued at a busy host is checked ever less often.
-	m.config.Timers.Schedule(&d.timer, now.Add(max(connectStagger, now.Sub(d.startedAt)/4)))
-	if !d.channel.isDetached() {
-		d.channel.requestCircuit()
-		m.invalidate(now)
+}
+
+// leaveListener ends an unanswered open if the service has another listener.
+func (d *dial) leaveListener(now clock.Instant) {
+	if c := d.channel; !c.stream.IsAnswered() {
+		d.err = c.remote.newSilenceError()
+		if c.remote.hasAlternative(now, d.excluded) {
+			c.stream.Fail(now, d.err)
+		}
 	}
 }
 
@@ -293,6 +286,7 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 	case d.isDenied(now, channel, err):
 		d.finish(nil, err)
 		return
+	case !d.isRefused && t.isUnreachable(channel.remote.binding):
 	case d.isRefused && !isProofRefusal(err), channel.mayHaveReachedHost && !d.isRefused:
 		d.excluded = append(d.excluded, channel.remote.binding)
 		if !d.isRefused {

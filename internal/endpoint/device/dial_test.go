@@ -323,7 +323,7 @@ func TestCancelledDialReportsNoDenialThatWasNotFinal(t *testing.T) {
 
 // The stream has waited for a controller, and the first one to answer has not heard from the host yet.
 func TestStreamResumesIfItsHostReturnsWithinTheAbsenceTimeout(t *testing.T) {
-	for absence := time.Second; absence < streamAbsenceTimeout-time.Second; absence += time.Second {
+	for absence := time.Second; absence < absenceTimeout-time.Second; absence += time.Second {
 		n := newTestNetwork(t, lan)
 		host := n.startHost()
 		channel := n.newDevice(nil).dial()
@@ -334,7 +334,7 @@ func TestStreamResumesIfItsHostReturnsWithinTheAbsenceTimeout(t *testing.T) {
 		failure = apierror.NoTerminator
 		n.runFor(absence)
 		n.intercept = nil
-		n.runFor(streamAbsenceTimeout + time.Second - absence)
+		n.runFor(absenceTimeout + time.Second - absence)
 		if err := channel.Stream().Err(); err != nil {
 			t.Fatalf("absence=%s: %v", absence, err)
 		}

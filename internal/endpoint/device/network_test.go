@@ -95,6 +95,9 @@ func (n *testNetwork) expectWithin(limit time.Duration, description string, cond
 
 func (n *testNetwork) setState(r *testRouter, state routerState) {
 	r.state = state
+	if state == routerRefusing || state == routerUnreachable {
+		n.reportLostEgress(r)
+	}
 	if state == routerRefusing {
 		r.held = nil
 		for _, conn := range r.conns {

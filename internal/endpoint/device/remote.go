@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -16,10 +17,8 @@ import (
 const (
 	// maxDetachedTime is how long a stream waits for a circuit.
 	maxDetachedTime = time.Minute
-	// A stream waits streamAbsenceTimeout for a listener that is offline, and
-	// early data that may have reached it waits openAbsenceTimeout if the service has no other.
-	streamAbsenceTimeout = 15 * time.Second
-	openAbsenceTimeout   = 3 * time.Second
+	// absenceTimeout is how long a stream without a circuit waits for a listener that is offline.
+	absenceTimeout = 15 * time.Second
 )
 
 // remote is a listener to which the device has streams. Those that need a new
@@ -33,8 +32,7 @@ type remote struct {
 	roundTrip   time.Duration
 	streamCount int
 
-	// moving holds the streams that have no circuit or one through a former ingress,
-	// and the silent dials, which need to know whether the listener is still online.
+	// moving holds the streams that have no circuit or one through a former ingress.
 	moving ordered.Map[*Channel, *Channel]
 	// retry spaces the resolves. Only an answer from the listener resets it.
 	retry retry
@@ -100,7 +98,7 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	isForeground, moveAt := false, clock.Never
 	for _, channel := range r.moving.CloneValues() {
 		moveAt = min(moveAt, channel.computeMoveTime())
-		isWaiting := channel.isDetached() || channel.isSilent()
+		isWaiting := channel.isDetached()
 		switch {
 		case !isWaiting && channel.attachment == ingress:
 			r.removeMoving(channel)
@@ -134,15 +132,17 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 		}
 		if err != nil && !errors.Is(err, errMoved) {
 			ingress.requireController(now, err)
-			r.handleResolveError(now, serial, err)
+			r.handleResolveError(now, serial, err, offer.GetReachability() != nil)
 		}
 	})
 }
 
 func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
 	listener := r.target.findOffered(r.binding)
-	if listener == nil {
+	if isUnreachable := r.target.isUnreachable(r.binding); listener == nil || isUnreachable && listener.isRetained {
 		return apierror.New(apierror.NoTerminator, "host_id=%d of service %q is offline", r.hostID, r.target.name)
+	} else if isUnreachable {
+		return r.newSilenceError()
 	}
 	r.roundTrip = listener.roundTrip
 	r.absentAt = 0
@@ -152,22 +152,22 @@ func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
 			continue
 		}
 		r.removeMoving(channel)
-		if listener.isRetained && channel.dial != nil && !channel.isAnswered && r.hasAlternative(now) {
-			channel.stream.Fail(now, apierror.New(apierror.NoPath, "every router of host_id=%d of service %q is offline", r.hostID, r.target.name))
-		} else if channel.attachment != ingress {
+		if channel.attachment != ingress {
 			channel.attach(now, ingress)
 		}
 	}
 	return nil
 }
 
-func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error) {
+func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error, isWatched bool) {
 	m := r.target.machine
-	r.recordAbsence(now, err)
+	r.recordAbsence(now, err, isWatched)
 	r.retry.postpone(m, now, err)
-	// However long the backoff is, the listener is looked for again just before its streams are reset.
-	if lastCheckAt := r.absentAt.Add(streamAbsenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
-		r.retry.backgroundAt = min(r.retry.backgroundAt, lastCheckAt)
+	// The listener is looked for again just before its streams are reset. Until then an ingress that has sent a Reachability announces its return.
+	if lastCheckAt := r.absentAt.Add(absenceTimeout - time.Second); r.absentAt != 0 && now < lastCheckAt {
+		if isWatched || lastCheckAt < r.retry.backgroundAt {
+			r.retry.backgroundAt = lastCheckAt
+		}
 	}
 	if isProofRefusal(err) && !r.hasRefusedToken {
 		r.hasRefusedToken = true
@@ -181,9 +181,9 @@ func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error)
 }
 
 // recordAbsence starts the listener's absence with a new backoff, and ends it if no controller can confirm it.
-func (r *remote) recordAbsence(now clock.Instant, err error) {
+func (r *remote) recordAbsence(now clock.Instant, err error, isWatched bool) {
 	switch {
-	case errors.Is(err, apierror.NoTerminator):
+	case errors.Is(err, apierror.NoTerminator) || isWatched:
 		if r.absentAt == 0 {
 			r.absentAt = now
 			r.retry.reset()
@@ -195,18 +195,22 @@ func (r *remote) recordAbsence(now clock.Instant, err error) {
 }
 
 // hasAlternative reports whether another listener could serve a dial that gives up on this one.
-func (r *remote) hasAlternative(now clock.Instant) bool {
-	other := r.target.selectListener(now, []ids.Binding{r.binding})
+func (r *remote) hasAlternative(now clock.Instant, excluded []ids.Binding) bool {
+	other := r.target.selectListener(now, append(slices.Clip(excluded), r.binding))
 	return other != nil && !other.isRetained
 }
 
-// selectAbsenceTimeout returns how long the stream waits for a listener that is offline.
+// selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does not reach.
 func (c *Channel) selectAbsenceTimeout(now clock.Instant) time.Duration {
-	switch {
-	case c.dial == nil:
-		return streamAbsenceTimeout
-	case len(c.dial.EarlyData) > 0 && !c.remote.hasAlternative(now):
-		return openAbsenceTimeout
+	if c.dial != nil && (len(c.dial.EarlyData) == 0 || c.remote.hasAlternative(now, c.dial.excluded)) {
+		return 0
 	}
-	return 0
+	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) {
+		return absenceTimeout
+	}
+	return maxDetachedTime
+}
+
+func (r *remote) newSilenceError() error {
+	return apierror.New(apierror.Unavailable, "host_id=%d of service %q does not answer", r.hostID, r.target.name)
 }

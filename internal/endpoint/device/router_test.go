@@ -84,6 +84,17 @@ func (c *testConn) closeChannel(channel uint64, err error, isUnsent bool) {
 	c.reply(0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Close{Close: &wirev1.CloseChannel{Channel: channel, Error: apierror.ToProto(err), IsUnsent: isUnsent}}})
 }
 
+// reportLostEgress gives the verdict of an ingress on each circuit whose listener has no other egress than lost.
+func (n *testNetwork) reportLostEgress(lost *testRouter) {
+	for _, circuit := range n.circuits {
+		hasEgress := slices.ContainsFunc(n.terminators, func(bound *testTerminator) bool { return bound.binding == circuit.binding && bound.conn.router != lost })
+		if !hasEgress && circuit.conn.router != lost && !circuit.conn.isClosed {
+			failed := &wirev1.RouteFailed{Channel: circuit.channel, Route: uint32(protocol.RouteBoth)}
+			circuit.conn.reply(0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_RouteFailed{RouteFailed: failed}})
+		}
+	}
+}
+
 func newErrorMessage(err error) *wirev1.EdgeMessage {
 	return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: apierror.ToProto(err)}}
 }

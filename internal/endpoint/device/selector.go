@@ -268,6 +268,7 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 	for _, each := range m.targets.Values() {
 		// Each ingress ranks the listeners by its own distance.
 		each.offered = nil
+		each.reachability = nil
 		each.retry.foregroundAt = now
 	}
 }

@@ -28,6 +28,8 @@ type target struct {
 	serviceID ids.Service
 	offered   []offeredListener
 	offeredAt clock.Instant
+	// reachability is the last that the present ingress has sent, or nil.
+	reachability *wirev1.Reachability
 	// useCount counts the dials since then. It is negative if there has been none since the last login.
 	useCount int
 	// resolvedAt is when the last resolve was sent.
@@ -140,7 +142,7 @@ func (m *Machine) reconcileTarget(now clock.Instant, t *target) {
 	if t.isAuthorized() {
 		t.removeWaiting(func(d *dial) bool { return d.tryOpen(now) })
 	}
-	if len(t.waiting) > 0 && t.retry.isDue(m, now, true) {
+	if len(t.waiting) > 0 && !t.awaitsReturn(now) && t.retry.isDue(m, now, true) {
 		t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))
 	}
 }
@@ -239,6 +241,7 @@ func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint
 	t.offeredAt = now
 	t.useCount = 0
 	t.refusalCount = 0
+	t.setReachability(now, t.machine.selection.ingress, offer.GetReachability())
 	for _, d := range t.waiting {
 		d.handleOffer()
 	}
@@ -252,7 +255,7 @@ func (t *target) selectListener(now clock.Instant, excluded []ids.Binding) (sele
 	var bestRank, totalWeight uint64
 	for index := range t.offered {
 		candidate := &t.offered[index]
-		if candidate.weight == 0 || slices.Contains(excluded, candidate.binding) {
+		if candidate.weight == 0 || t.isUnreachable(candidate.binding) || slices.Contains(excluded, candidate.binding) {
 			continue
 		}
 		rank := uint64(candidate.rank)
@@ -275,7 +278,9 @@ func (t *target) selectListener(now clock.Instant, excluded []ids.Binding) (sele
 
 // isOutranked reports whether the ingress would refuse listener as not the best.
 func (t *target) isOutranked(listener *offeredListener) bool {
-	return slices.ContainsFunc(t.offered, func(other offeredListener) bool { return other.weight > 0 && other.rank < listener.rank })
+	return slices.ContainsFunc(t.offered, func(other offeredListener) bool {
+		return other.weight > 0 && other.rank < listener.rank && !t.isUnreachable(other.binding)
+	})
 }
 
 // verifyListener sets listener.statement.

@@ -186,16 +186,20 @@ func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 		// Two copies are more likely late than lost, so at first only the ingress is checked.
 	case !m.account.takeProbe(now) && now.Sub(r.silentSince) < maxUnprobedSilence:
 	case m.link == linkOpening:
-		increment(&r.pingCount)
-		outgoing := Segment{Flags: FlagOpen | FlagPing}
-		m.sender.fillSegment(&outgoing, m.sender.acked, m.computeRepeatedOpenSize())
-		m.transmit(now, m.route, 0, outgoing)
+		m.repeatOpen(now)
 	case isRouteProven:
 		m.sendLossProbe(now)
 	default:
 		m.probeRoutes(now)
 	}
 	return !isRouteProven
+}
+
+func (m *Machine) repeatOpen(now clock.Instant) {
+	increment(&m.recovery.pingCount)
+	outgoing := Segment{Flags: FlagOpen | FlagPing}
+	m.sender.fillSegment(&outgoing, m.sender.acked, m.computeRepeatedOpenSize())
+	m.transmit(now, m.route, 0, outgoing)
 }
 
 // computeRepeatedOpenSize returns the data that an open can carry and still take both routes.

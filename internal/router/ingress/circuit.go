@@ -123,7 +123,7 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 		t.links.ProbeLinks(now)
 	} else if channel.IsRepeat {
 		flags |= protocol.FlagRepair
-	} else if !channel.IsOpen && flags&(protocol.FlagUrgent|protocol.FlagBackground) == 0 {
+	} else if !channel.IsOpen && flags&protocol.FlagBackground == 0 {
 		t.steerCircuit(now, source, preferred)
 	}
 	if t.links.IsCutOff() {

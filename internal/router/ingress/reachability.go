@@ -65,9 +65,9 @@ type heldOpen struct {
 
 func (m *listenerMonitor) computeTimeout(now clock.Instant, roundTrip time.Duration) time.Duration {
 	if now.Sub(m.penalizedAt) >= marginPenaltyTTL {
-		return roundTrip*5/4 + answerMargin
+		return roundTrip*9/8 + answerMargin
 	}
-	return roundTrip*5/4 + answerMargin<<m.marginShift
+	return roundTrip*9/8 + answerMargin<<m.marginShift
 }
 
 func (l *listener) computeProbeTimeout(now clock.Instant) time.Duration {
@@ -101,8 +101,12 @@ func (t *Ingress) probeListener(now clock.Instant, target *listener) {
 	}
 	t.sendOnEachPath(now, protocol.FlagUrgent, target, t.newProbe())
 	if monitor.state < listenerCutOff {
-		t.probeRoute(now, target.routes, 0)
-		t.probeRoute(now, target.routes, 1)
+		for index, current := range target.routes.routes {
+			t.probeRoute(now, target.routes, index)
+			if current.path.Len() > 2 && current.firstHopAnsweredAt < monitor.firstProbeAt {
+				t.sendRouteProbe(now, target.routes, current.path.Prefix(2))
+			}
+		}
 	}
 }
 
@@ -159,7 +163,7 @@ func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 	return max(l.monitor.firstProbeAt, l.offlineAt).Add(offlineTimeout), newError(apierror.NoTerminator, "the listener has been offline for %s", offlineTimeout)
 }
 
-// classifySilence explains an overdue probe. A silent egress counts only if the first link of some route answers.
+// classifySilence explains an overdue probe. A silent egress counts only if the first transit router of some route answers.
 func (t *Ingress) classifySilence(now clock.Instant, target *listener) reachability {
 	state, hasWorkingLink := listenerExited, false
 	for index := range target.routes.routes {
@@ -170,7 +174,7 @@ func (t *Ingress) classifySilence(now clock.Instant, target *listener) reachabil
 			hasWorkingLink = true
 		case current.isSilent(now, target.monitor.computeTimeout(now, current.roundTrip)):
 			state = listenerCutOff
-			hasWorkingLink = hasWorkingLink || t.links.IsAnswering(current.path.At(1))
+			hasWorkingLink = hasWorkingLink || current.firstHopAnsweredAt >= target.monitor.firstProbeAt
 		default:
 			return listenerSilent
 		}

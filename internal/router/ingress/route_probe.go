@@ -41,9 +41,14 @@ func (t *Ingress) probeRoute(now clock.Instant, entry *routeEntry, index int) {
 		return
 	}
 	probed.probe.sentAt = now
-	t.header = protocol.Header{Path: probed.path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Sequence: uint64(entry.key[0])<<32 | uint64(entry.key[1])}
-	t.links.SendMessage(now, protocol.FlagUrgent, &t.header, t.newProbe())
+	t.sendRouteProbe(now, entry, probed.path)
 	t.Timers.ScheduleBy(&entry.timer, now.Add(probed.roundTrip+routeProbeTimeout))
+}
+
+// sendRouteProbe asks the last router of path to answer.
+func (t *Ingress) sendRouteProbe(now clock.Instant, entry *routeEntry, path protocol.Path) {
+	t.header = protocol.Header{Path: path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Sequence: uint64(entry.key[0])<<32 | uint64(entry.key[1])}
+	t.links.SendMessage(now, protocol.FlagUrgent, &t.header, t.newProbe())
 }
 
 // suspectRoute probes a route that an endpoint is testing, at most once a heartbeat.
@@ -59,6 +64,11 @@ func (t *Ingress) handleRouteAnswer(now clock.Instant, sequence uint64, path pro
 	entry := t.routeEntries.Get(routeKey{ids.Router(sequence >> 32), ids.Router(sequence)})
 	if entry == nil {
 		return
+	}
+	for index := range entry.routes {
+		if current := &entry.routes[index]; current.path.Len() > 2 && current.path.Prefix(2) == path {
+			current.firstHopAnsweredAt = now
+		}
 	}
 	index := entry.findPath(path)
 	if index < 0 || entry.routes[index].probe.sentAt == 0 {
@@ -119,7 +129,7 @@ func (t *Ingress) steerCircuit(now clock.Instant, source *circuit, index int) {
 		// The device avoids the route that it has left for as long as the ingress would.
 		source.nextSteerAt = now.Add(downTime)
 	case now < source.nextSteerAt:
-	case now.Sub(faster.probe.answeredAt) >= rerouteInterval || faster.probe.sentAt != 0:
+	case faster.probe.answeredAt == 0 || now.Sub(faster.probe.answeredAt) >= rerouteInterval || faster.probe.sentAt != 0:
 		t.probeRoute(now, entry, 1-index)
 	case faster.probe.slowAnswerCount == 0:
 		source.nextSteerAt = now.Add(rerouteInterval)

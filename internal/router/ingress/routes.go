@@ -30,6 +30,8 @@ type route struct {
 	// receivedAt is when a frame last arrived on the route.
 	receivedAt clock.Instant
 	probe      routeProbe
+	// firstHopAnsweredAt is when the second router of path last answered a probe.
+	firstHopAnsweredAt clock.Instant
 	// nextRerouteAt is when slow answers may cause the next request for a replacement.
 	nextRerouteAt clock.Instant
 	// downUntil is when the route is used again although nothing has arrived on it.

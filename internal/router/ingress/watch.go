@@ -103,22 +103,28 @@ func (t *Ingress) findMissingAt(now clock.Instant, id ids.Service, binding ids.B
 
 // announceReachability follows a change of target's state from previous.
 func (t *Ingress) announceReachability(target *listener, previous reachability) {
-	watch := t.getOrCreateWatch(target.service.id)
-	switch {
-	case previous == listenerReachable:
-		watch.unreachable = append(watch.unreachable, target)
-		// A device with only idle streams is told when it next sends.
-		if target.circuitCount > 0 {
-			for _, waiting := range t.circuits.Select(func(c *circuit) bool { return c.listener == target && c.isAwaited }) {
-				watch.watchers.Set(waiting.client, waiting.client)
-			}
-		}
-	case target.monitor.state == listenerReachable:
-		watch.unreachable = slices.DeleteFunc(watch.unreachable, func(other *listener) bool { return other == target })
-	case previous == listenerCutOff:
+	watch, state := t.getOrCreateWatch(target.service.id), target.monitor.state
+	if previous == listenerCutOff && state == listenerExited {
 		return
 	}
+	watch.unreachable = slices.DeleteFunc(watch.unreachable, func(other *listener) bool { return other == target })
+	// A device with only idle streams is told when it next sends.
+	var awaited []*circuit
+	if state != listenerReachable {
+		watch.unreachable = append(watch.unreachable, target)
+		if target.circuitCount > 0 {
+			awaited = t.circuits.Select(func(c *circuit) bool { return c.listener == target && c.isAwaited })
+		}
+	}
+	for _, each := range awaited {
+		watch.watchers.Set(each.client, each.client)
+	}
 	watch.notify(false)
+	for _, each := range awaited {
+		if state >= listenerCutOff && !each.isRouted {
+			each.reportRouteFailure(int(protocol.RouteBoth))
+		}
+	}
 }
 
 // handleListingChange follows a ticket or an announcement that adds or removes the listener, or changes isRetained.

@@ -108,12 +108,6 @@ func (t *Table) Remove(now clock.Instant, link *Link) {
 // HasLink reports whether there is a connection to peer.
 func (t *Table) HasLink(peer ids.Router) bool { return t.links.Has(peer) }
 
-// IsAnswering reports whether the link to peer is up, and has been heard since its last probe.
-func (t *Table) IsAnswering(peer ids.Router) bool {
-	link := t.links.Get(peer)
-	return link != nil && link.isUp && link.conn.LastReceived() >= link.probedAt
-}
-
 // TakeSilentPeers returns the peers whose answer to a probe is late, once for each silence.
 func (t *Table) TakeSilentPeers(now clock.Instant) (peers []ids.Router) {
 	for _, link := range t.links.Values() {

@@ -26,7 +26,10 @@ const (
 	controllerCount = 3
 	transitCount    = 3
 	edgeCount       = 4
-	maxDeviceCount  = 24
+	// A script may add the transit router lastTransitID, and edge routers up to maxRouterCount.
+	lastTransitID  = edgeCount + transitCount + 1
+	maxRouterCount = 10
+	maxDeviceCount = 24
 )
 
 func newCredentialCache() *credentialCache {
@@ -43,6 +46,9 @@ func newCredentialCache() *credentialCache {
 	}
 	for id := uint32(1); id <= maxDeviceCount; id++ {
 		issue(pki.RoleIdentity, id, fmt.Sprint("device-", id))
+	}
+	for id := uint32(lastTransitID); id <= maxRouterCount; id++ {
+		issue(pki.RoleRouter, id, fmt.Sprint("router-", id))
 	}
 	return c
 }

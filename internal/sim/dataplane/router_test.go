@@ -44,7 +44,7 @@ func (w *world) addRouter(id int) {
 	w.routers = append(w.routers, r)
 }
 
-func (r *router) isTransit() bool { return r.id > edgeCount }
+func (r *router) isTransit() bool { return r.id > edgeCount && r.id <= lastTransitID }
 
 func (r *router) startNode(now clock.Instant) {
 	if r.disk == nil {
