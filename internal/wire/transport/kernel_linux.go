@@ -39,3 +39,11 @@ func callSocket(number uintptr, fileDescriptor int, buffer []byte) (int, error) 
 	}
 	return int(size), nil
 }
+
+// selectCongestionControl asks for BBR, because one hop carries many streams, and CUBIC slows them all at each
+// random loss. Where the kernel lacks BBR or does not allow it, the system's default stays.
+func selectCongestionControl(raw syscall.RawConn) {
+	_ = raw.Control(func(fileDescriptor uintptr) {
+		_ = unix.SetsockoptString(int(fileDescriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	})
+}

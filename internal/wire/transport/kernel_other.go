@@ -9,3 +9,5 @@ import "syscall"
 func readKernelState(syscall.RawConn) (state kernelState, isAvailable bool) {
 	return kernelState{}, false
 }
+
+func selectCongestionControl(syscall.RawConn) {}

@@ -57,6 +57,7 @@ func (s *socket) attach(owner *Conn) {
 	s.receivedAt.Store(int64(clock.ReadProcessClock()))
 	if s.descriptor = newDescriptor(s.Conn); s.descriptor != nil {
 		s.writer = s.descriptor
+		selectCongestionControl(s.descriptor.raw)
 	} else {
 		s.writer, _ = s.Conn.(tryWriter)
 	}
