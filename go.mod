@@ -14,7 +14,6 @@ require (
 	github.com/google/nftables v0.4.0
 	github.com/klauspost/compress v1.20.1
 	github.com/miekg/dns v1.1.76
-	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/oauth2-proxy/mockoidc v0.0.0-20261103160011-e06ed0b7cb7f
 	github.com/pires/go-proxyproto v0.15.0
 	github.com/planetscale/vtprotobuf v0.6.1

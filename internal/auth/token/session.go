@@ -190,7 +190,7 @@ func IssueSession(key SigningKey, session Session) (string, error) {
 	// Joining the segments here avoids the library's header map and copies.
 	encoded := encoding.AppendEncode(make([]byte, 0, len(payload)*4/3+192), []byte(`{"alg":"EdDSA","kid":"`+key.ID.String()+`","typ":"JWT"}`))
 	encoded = encoding.AppendEncode(append(encoded, '.'), payload)
-	return string(encoding.AppendEncode(append(encoded, '.'), SignMessage(key.Private, encoded))), nil
+	return string(encoding.AppendEncode(append(encoded, '.'), ed25519.Sign(key.Private, encoded))), nil
 }
 
 // ParseSession decodes a token without verifying it.
@@ -227,7 +227,7 @@ func VerifySession(encoded, clusterID string, resolveKey KeyResolver) (Session, 
 	}
 	separator := strings.LastIndexByte(encoded, '.')
 	signature, err := sessionParser.DecodeSegment(encoded[separator+1:])
-	if err != nil || !VerifySignature(publicKey, []byte(encoded[:separator]), signature) {
+	if err != nil || !verifySignature(publicKey, []byte(encoded[:separator]), signature) {
 		return Session{}, apierror.New(apierror.Unauthenticated, "session token has an invalid signature")
 	}
 	return session, nil

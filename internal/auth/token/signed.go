@@ -56,7 +56,7 @@ func verifyMessage[M message](domain string, signed *wirev1.Signed, clusterID st
 	if publicKey == nil {
 		return none, apierror.New(apierror.UnknownKey, "signing key %s is not committed", signer)
 	}
-	if !VerifySignature(publicKey, encodeSigned(domain, clusterID, signed), signed.GetSignature()) || content.UnmarshalVT(signed.GetContent()) != nil {
+	if !verifySignature(publicKey, encodeSigned(domain, clusterID, signed), signed.GetSignature()) || content.UnmarshalVT(signed.GetContent()) != nil {
 		return none, apierror.New(apierror.Unauthenticated, "%T has an invalid signature for key %s", content, signer)
 	}
 	return content, nil

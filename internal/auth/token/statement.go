@@ -46,7 +46,7 @@ func SignBeacon(key SigningKey, clusterID string, now time.Time) *wirev1.Beacon 
 
 // VerifyBeacon reports whether publicKey signed beacon.
 func VerifyBeacon(publicKey ed25519.PublicKey, clusterID string, beacon *wirev1.Beacon) bool {
-	return VerifySignature(publicKey, encodeBeacon(clusterID, beacon), beacon.GetSignature())
+	return verifySignature(publicKey, encodeBeacon(clusterID, beacon), beacon.GetSignature())
 }
 
 func encodeBeacon(clusterID string, beacon *wirev1.Beacon) []byte {
@@ -62,7 +62,7 @@ func SignLogin(key ed25519.PrivateKey, clusterID string, routerID ids.Router, be
 
 // VerifyLogin reports whether signature is publicKey's SignLogin. It does not verify beacon.
 func VerifyLogin(publicKey ed25519.PublicKey, clusterID string, routerID ids.Router, beacon *wirev1.Beacon, signature []byte) bool {
-	return VerifySignature(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
+	return verifySignature(publicKey, encodeLogin(clusterID, routerID, beacon), signature)
 }
 
 // The proof covers the beacon's signature, which nobody can predict. A router
@@ -78,7 +78,7 @@ func SignDiskCounter(key ed25519.PrivateKey, clusterID string, counter *wirev1.D
 
 // VerifyDiskCounter reports whether publicKey signed counter.
 func VerifyDiskCounter(publicKey ed25519.PublicKey, clusterID string, counter *wirev1.DiskCounter) bool {
-	return VerifySignature(publicKey, encodeDiskCounter(clusterID, counter), counter.GetSignature())
+	return verifySignature(publicKey, encodeDiskCounter(clusterID, counter), counter.GetSignature())
 }
 
 func encodeDiskCounter(clusterID string, counter *wirev1.DiskCounter) []byte {
@@ -93,7 +93,7 @@ func SignClusterEpoch(key ed25519.PrivateKey, clusterID string, epoch *wirev1.Cl
 
 // VerifyClusterEpoch reports whether publicKey signed epoch.
 func VerifyClusterEpoch(publicKey ed25519.PublicKey, clusterID string, epoch *wirev1.ClusterEpoch) bool {
-	return VerifySignature(publicKey, encodeClusterEpoch(clusterID, epoch), epoch.GetSignature())
+	return verifySignature(publicKey, encodeClusterEpoch(clusterID, epoch), epoch.GetSignature())
 }
 
 func encodeClusterEpoch(clusterID string, epoch *wirev1.ClusterEpoch) []byte {
@@ -107,7 +107,7 @@ func SignListener(key ed25519.PrivateKey, clusterID, service string, binding ids
 
 // VerifyListener reports whether signature is publicKey's SignListener.
 func VerifyListener(publicKey ed25519.PublicKey, clusterID, service string, binding ids.Binding, handshakeKey, signature []byte) bool {
-	return VerifySignature(publicKey, encodeListener(clusterID, service, binding, handshakeKey), signature)
+	return verifySignature(publicKey, encodeListener(clusterID, service, binding, handshakeKey), signature)
 }
 
 func encodeListener(clusterID, service string, binding ids.Binding, handshakeKey []byte) []byte {
@@ -121,5 +121,5 @@ func SignHandshake(key ed25519.PrivateKey, clusterID string, transcript []byte) 
 
 // VerifyHandshake reports whether signature is publicKey's SignHandshake.
 func VerifyHandshake(publicKey ed25519.PublicKey, clusterID string, transcript, signature []byte) bool {
-	return VerifySignature(publicKey, encodeStatement(handshakeDomain, clusterID, transcript), signature)
+	return verifySignature(publicKey, encodeStatement(handshakeDomain, clusterID, transcript), signature)
 }

@@ -151,8 +151,8 @@ func newBareLogin() func() {
 	publicKey, statement := key.Public().(ed25519.PublicKey), make([]byte, 128)
 	proof := ed25519.Sign(key, statement)
 	return func() {
-		if encrypt(loginByteCount); token.VerifySignature(publicKey, statement, proof) {
-			token.SignMessage(key, statement)
+		if encrypt(loginByteCount); ed25519.Verify(publicKey, statement, proof) {
+			ed25519.Sign(key, statement)
 		}
 	}
 }
