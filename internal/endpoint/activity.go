@@ -49,6 +49,7 @@ func (s *Stream) deactivate() {
 	released := s.active
 	s.idle = released.machine.TakeSnapshot()
 	s.active = nil
+	s.key.Evict()
 	*released = activity{timer: released.timer}
 	activityPool.Put(released)
 }

@@ -244,7 +244,6 @@ func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 func (l *Listener) removeStream(host *hostEnd) {
 	host.leaveCircuit()
 	l.endpoint.config.Timers.Cancel(&host.active.timer)
-	host.key.Evict(host.activate().MaxCounter())
 	host.key = secure.StreamKey{}
 	host.session = nil
 	l.streams.remove(host.id)

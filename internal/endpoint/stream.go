@@ -213,7 +213,7 @@ func (s *Stream) end(now clock.Instant, cause error) {
 	if !s.IsAccepted() {
 		s.activate().DiscardInput()
 	}
-	s.key.Evict(s.activate().MaxCounter())
+	s.key.Evict()
 	s.notifyObserver()
 	s.side.handleEnd(now, cause)
 }

@@ -6,9 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
-	"sync/atomic"
 )
 
 const (
@@ -59,59 +57,36 @@ func mustSucceed[T any](value T, err error) T {
 	return value
 }
 
-// StreamKey encrypts both directions of one stream.
+// StreamKey encrypts both directions of one stream. It is not safe for concurrent use.
 type StreamKey struct {
 	// first is the AES key of epoch 0, which most streams never leave. secret yields those of the others.
 	first, secret secret
-	// cacheIndex is random, so that the use of cipherCache reveals nothing about secret.
-	cacheIndex uint32
+	// expanded is nil until the key is used, and after Evict.
+	expanded *expandedKey
 }
 
-type cachedCipher struct {
-	secret secret
-	epoch  uint64
-	aead   cipher.AEAD
+// expandedKey takes 1.3 KB, twice as much as the rest of an idle stream, and under 1 µs to rebuild.
+type expandedKey struct {
+	epoch uint64
+	aead  cipher.AEAD
 }
 
-// cipherCache holds the expanded keys of the process's busy streams. One takes
-// 1.3 KB, twice as much as the rest of an idle stream, and under 1 µs to rebuild.
-var cipherCache [1 << 14]atomic.Pointer[cachedCipher]
-
-func (k *StreamKey) getCacheEntry(epoch uint64) *atomic.Pointer[cachedCipher] {
-	return &cipherCache[(uint64(k.cacheIndex)+epoch)%uint64(len(cipherCache))]
-}
-
-func (k *StreamKey) owns(cached *cachedCipher) bool {
-	return cached != nil && subtle.ConstantTimeCompare(cached.secret[:], k.secret[:]) == 1
-}
-
-func (k *StreamKey) getCipher(counter uint64) cipher.AEAD {
-	epoch := counter >> epochShift
-	entry := k.getCacheEntry(epoch)
-	cached := entry.Load()
-	if !k.owns(cached) || cached.epoch != epoch {
+func (k *StreamKey) getOrCreateCipher(counter uint64) cipher.AEAD {
+	if epoch := counter >> epochShift; k.expanded == nil || k.expanded.epoch != epoch {
 		key := k.first
 		if epoch > 0 {
 			key = k.secret.derive(labelEpoch, epoch)
 		}
-		cached = &cachedCipher{secret: k.secret, epoch: epoch, aead: key.newCipher()}
-		entry.Store(cached)
+		k.expanded = &expandedKey{epoch: epoch, aead: key.newCipher()}
 	}
-	return cached.aead
+	return k.expanded.aead
 }
 
-// Expand puts the key in the cache, so that its next use need not. It is safe for concurrent use.
-func (k *StreamKey) Expand() { k.getCipher(0) }
+// Expand does the work of the key's first use.
+func (k *StreamKey) Expand() { k.getOrCreateCipher(0) }
 
-// Evict removes the key from the cache, for every counter up to maxCounter.
-func (k *StreamKey) Evict(maxCounter uint64) {
-	for epoch := range min(maxCounter>>epochShift+1, uint64(len(cipherCache))) {
-		entry := k.getCacheEntry(epoch)
-		if cached := entry.Load(); k.owns(cached) {
-			entry.CompareAndSwap(cached, nil)
-		}
-	}
-}
+// Evict releases the memory that an idle stream does not need.
+func (k *StreamKey) Evict() { k.expanded = nil }
 
 // Workspace is the memory in which one segment is sealed or opened.
 type Workspace struct {
@@ -131,12 +106,12 @@ func (w *Workspace) buildNonce(direction Direction, counter uint64) []byte {
 func (k *StreamKey) Seal(w *Workspace, direction Direction, counter uint64, headerSize int) {
 	w.Buffer = append(w.Buffer, make([]byte, tagSize)...)
 	plaintext := w.Buffer[headerSize : len(w.Buffer)-tagSize]
-	k.getCipher(counter).Seal(plaintext[:0], w.buildNonce(direction, counter), plaintext, w.Buffer[:headerSize])
+	k.getOrCreateCipher(counter).Seal(plaintext[:0], w.buildNonce(direction, counter), plaintext, w.Buffer[:headerSize])
 }
 
 // Open replaces w.Buffer with the plaintext of a parsed envelope, and reports whether it is authentic.
 func (k *StreamKey) Open(w *Workspace, direction Direction, envelope *Envelope) bool {
-	plaintext, err := k.getCipher(envelope.Counter).Open(w.Buffer[:0], w.buildNonce(direction, envelope.Counter), envelope.Body, envelope.header)
+	plaintext, err := k.getOrCreateCipher(envelope.Counter).Open(w.Buffer[:0], w.buildNonce(direction, envelope.Counter), envelope.Body, envelope.header)
 	if err != nil {
 		return false
 	}
@@ -155,14 +130,12 @@ type SessionKeys struct {
 
 func (s *SessionKeys) newStreamKey(source *secret, number uint32) StreamKey {
 	expanded := source.expand(labelStream, uint64(number), 2*secretSize)
-	return StreamKey{first: secret(expanded), secret: secret(expanded[secretSize:]), cacheIndex: uint32(s.ID) + number}
+	return StreamKey{first: secret(expanded), secret: secret(expanded[secretSize:])}
 }
 
 // DeriveEarlyKey returns the key of a stream's FormHello segments.
 func (s *SessionKeys) DeriveEarlyKey(number uint32) StreamKey {
-	key := s.newStreamKey(&s.early, number)
-	key.cacheIndex = ^key.cacheIndex
-	return key
+	return s.newStreamKey(&s.early, number)
 }
 
 // DeriveKey returns the key of a stream's other segments. The handshake must be complete.

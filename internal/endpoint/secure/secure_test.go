@@ -139,7 +139,7 @@ func TestSegmentIsForOneDirectionAndCounter(t *testing.T) {
 	key := (&SessionKeys{}).DeriveKey(1)
 	for _, counter := range []uint64{1, 1<<epochShift - 1, 1 << epochShift, 1 << 40} {
 		segment := sealSegment(key, FromClient, Envelope{Form: FormData, Counter: counter})
-		if key.Evict(counter); !key.Open(&Workspace{}, FromClient, segment) || key.Open(&Workspace{}, FromHost, segment) {
+		if key.Evict(); !key.Open(&Workspace{}, FromClient, segment) || key.Open(&Workspace{}, FromHost, segment) {
 			t.Errorf("counter=%d: refused, or accepted when reflected", counter)
 		}
 		if segment.Counter++; key.Open(&Workspace{}, FromClient, segment) {

@@ -153,9 +153,6 @@ func (m *Machine) IsAnswered() bool {
 // IsNewest reports whether counter is above that of every segment received.
 func (m *Machine) IsNewest(counter uint64) bool { return counter > m.receiver.highestCounter }
 
-// MaxCounter returns the highest counter of either direction.
-func (m *Machine) MaxCounter() uint64 { return max(m.counter, m.receiver.highestCounter) }
-
 // Receive applies an authentic segment, which may be a replay. The caller handles FlagReset
 // afterwards, and removes a replayed datagram before. After an error it must abort the stream.
 func (m *Machine) Receive(now clock.Instant, route Route, flags protocol.Flags, incoming *Segment) error {
