@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
@@ -154,7 +155,7 @@ func BenchmarkIdle(b *testing.B) {
 					requireNoError(b, errors.Join(err, dialed.Err()))
 					continue
 				}
-				idle := sdk.New(credentials, sdk.WithRouters(edgeNames[rand.IntN(len(edgeNames))]))
+				idle := testcluster.NewClient(b, credentials, sdk.WithRouters(edgeNames[rand.IntN(len(edgeNames))]))
 				defer idle.Close()
 				requireNoError(b, idle.Connect(b.Context()))
 			}

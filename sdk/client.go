@@ -8,6 +8,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -24,7 +25,16 @@ import (
 type Client struct{ device *device.Client }
 
 // Stats counts what a Client has attempted, retries included.
-type Stats = device.Stats
+type Stats struct {
+	// DialAttempts counts the circuits requested, for new streams and for resumed ones.
+	DialAttempts uint64
+	// Resolves counts the requests for a service's listeners.
+	Resolves uint64
+	// ConnectionAttempts counts the TCP connections started toward routers.
+	ConnectionAttempts uint64
+	// IngressChanges counts how often one ingress has replaced another.
+	IngressChanges uint64
+}
 
 // Open returns a Client for the identity file that `holdfast enroll` wrote. It
 // connects on first use, and saves renewed certificates to the same file.
@@ -36,25 +46,28 @@ func Open(ctx context.Context, identityFile string, options ...Option) (*Client,
 	if err != nil {
 		return nil, err
 	}
-	if credentials.Role != pki.RoleIdentity {
-		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, identityFile, credentials.Role, pki.RoleIdentity)
-	}
-	return newClient(credentials, identityFile, options), nil
+	return newClient(credentials, identityFile, options)
 }
 
-// New is Open for the tools of this module that hold credentials in memory.
-func New(credentials *pki.Credentials, options ...Option) *Client {
+// New is Open for the content of an identity file, such as one from a key store.
+// A renewed certificate and new addresses then last only as long as the Client.
+func New(identity []byte, options ...Option) (*Client, error) {
+	credentials, err := pki.ParseCredentials(identity)
+	if err != nil {
+		return nil, fmt.Errorf("%w: identity: %w", ErrInvalidArgument, err)
+	}
 	return newClient(credentials, "", options)
 }
 
-var discardLogger = slog.New(slog.DiscardHandler)
-
-func newClient(credentials *pki.Credentials, identityFile string, options []Option) *Client {
-	settings := device.Options{IdentityFile: identityFile, Network: transport.TCP{}, Logger: discardLogger}
+func newClient(credentials *pki.Credentials, identityFile string, options []Option) (*Client, error) {
+	if credentials.Role != pki.RoleIdentity {
+		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, cmp.Or(identityFile, credentials.Name), credentials.Role, pki.RoleIdentity)
+	}
+	settings := clientOptions{IdentityFile: identityFile, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler)}
 	for _, option := range options {
 		option(&settings)
 	}
-	return &Client{device.NewClient(credentials, settings)}
+	return &Client{device.NewClient(credentials, device.Options(settings))}, nil
 }
 
 // Name returns the identity's name.
@@ -107,7 +120,7 @@ func (c *Client) RouterAddresses() []string {
 
 // Stats returns the counters.
 func (c *Client) Stats() (stats Stats) {
-	c.device.Run(func(_ clock.Instant, machine *device.Machine) { stats = machine.Stats() })
+	c.device.Run(func(_ clock.Instant, machine *device.Machine) { stats = Stats(machine.Stats()) })
 	return stats
 }
 

@@ -146,7 +146,7 @@ func (c *cluster) issueDeviceCredentials(name string) *pki.Credentials {
 
 func (c *cluster) newClient(name string, options ...sdk.Option) *sdk.Client {
 	options = append(options, sdk.WithNetwork(c.newNetwork(name)), sdk.WithLogger(c.Logger.With("identity", name)))
-	created := sdk.New(c.issueDeviceCredentials(name), options...)
+	created := testcluster.NewClient(c, c.issueDeviceCredentials(name), options...)
 	c.Cleanup(func() { _ = created.Close() })
 	return created
 }

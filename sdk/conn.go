@@ -19,7 +19,20 @@ type Conn struct {
 }
 
 // Route describes the circuit that a dialed connection uses.
-type Route = device.Route
+type Route struct {
+	// Ingress is the name of the first router.
+	Ingress string
+	// Path holds the router IDs of the route that the host last answered on, ingress first and egress last.
+	Path []uint32
+	// HostID is the host's identity, or 0 for a service that a router hosts.
+	HostID uint32
+	// Sequence numbers the circuit at its ingress.
+	Sequence uint64
+	// Index is the log index at which the circuit was authorized.
+	Index uint64
+	// RoundTrip is how long the host took to answer the opening of the circuit, as seen from the ingress.
+	RoundTrip time.Duration
+}
 
 // Read returns io.EOF only after every byte that the peer wrote before it closed. Any other end
 // of the stream is an error that matches ErrReset. On a flow it returns one datagram, cut to fit buffer.
@@ -83,7 +96,7 @@ func (c *Conn) PeerAttributes() []string { return c.conn.PeerAttributes() }
 // has the zero Route.
 func (c *Conn) Route() (route Route) {
 	if c.channel != nil {
-		c.client.Run(func(clock.Instant, *device.Machine) { route = c.channel.Route() })
+		c.client.Run(func(clock.Instant, *device.Machine) { route = Route(c.channel.Route()) })
 	}
 	return route
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // MaxEarlyDataSize bounds the earlyData of DialEarly.
@@ -37,8 +38,20 @@ func (c *Client) DialDestination(ctx context.Context, service, network, destinat
 	return c.dial(ctx, device.DialRequest{Service: service, Network: network, Destination: destination, FailsOnRefusal: true})
 }
 
+type routeKey struct{}
+
+// WithOneRoute makes the dials under the returned context test the ingress's first route to the host, or its second.
+// A dial otherwise tries both at once, so only the faster one is ever seen to work.
+func WithOneRoute(ctx context.Context, isSecond bool) context.Context {
+	route := protocol.RouteFirst
+	if isSecond {
+		route = protocol.RouteSecond
+	}
+	return context.WithValue(ctx, routeKey{}, &route)
+}
+
 func (c *Client) dial(ctx context.Context, request device.DialRequest) (*Conn, error) {
-	request.OnlyRoute = device.FindOnlyRoute(ctx)
+	request.OnlyRoute, _ = ctx.Value(routeKey{}).(*protocol.Route)
 	conn := &Conn{client: c.device}
 	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
 		return machine.Dial(now, request, func(channel *device.Channel, err error) {

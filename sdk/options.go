@@ -3,51 +3,69 @@ package sdk
 import (
 	"context"
 	"log/slog"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
+type clientOptions device.Options
+
 // Option configures a Client.
-type Option func(*device.Options)
+type Option func(*clientOptions)
 
 // WithRouters uses only the named routers, in that order of preference. By
 // default the client uses all permitted routers, nearest first.
 func WithRouters(names ...string) Option {
-	return func(o *device.Options) { o.Routers = slices.Clone(names) }
+	return func(o *clientOptions) { o.Routers = slices.Clone(names) }
 }
 
 // WithController asks only the controller at address (HOST:PORT) for the
 // addresses of routers. An empty address means all known controllers.
 func WithController(address string) Option {
-	return func(o *device.Options) { o.Controller = address }
+	return func(o *clientOptions) { o.Controller = address }
 }
 
-// WithNetwork replaces TCP, which by default follows HTTPS_PROXY. The client calls only network.Dial.
-func WithNetwork(network transport.Network) Option {
-	return func(o *device.Options) { o.Network = network }
+// Network opens connections to routers and controllers.
+type Network interface {
+	// Dial connects to address, which is HOST:PORT.
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// WithNetwork replaces TCP, which by default follows HTTPS_PROXY.
+func WithNetwork(network Network) Option {
+	return func(o *clientOptions) { o.Network = network }
 }
 
 // WithLogger reports connections, bindings and background failures to logger.
 func WithLogger(logger *slog.Logger) Option {
-	return func(o *device.Options) { o.Logger = logger }
+	return func(o *clientOptions) { o.Logger = logger }
 }
 
 // WithIDTokenSource supplies the OIDC ID token that a staff identity presents
 // at each login. An error from source fails that login as ErrUnauthenticated.
 func WithIDTokenSource(source func(context.Context) (string, error)) Option {
-	return func(o *device.Options) { o.IDTokenSource = source }
+	return func(o *clientOptions) { o.IDTokenSource = source }
 }
 
 // Login is the outcome of one login or refresh attempt.
-type Login = device.Login
+type Login struct {
+	// Elapsed is the time since the attempt started.
+	Elapsed time.Duration
+	// Err is nil on success. The fields below are set only then.
+	Err error
+	// Token is the session's JWT. Do not log it.
+	Token    string
+	Lifetime time.Duration
+	// Index is the log index at which the controller decided.
+	Index uint64
+}
 
 // WithLoginObserver calls observer after every login attempt, background
 // refreshes included. Dials may wait for it, so it must not block.
 func WithLoginObserver(observer func(Login)) Option {
-	return func(o *device.Options) { o.OnLogin = observer }
+	return func(o *clientOptions) { o.OnLogin = func(login device.Login) { observer(Login(login)) } }
 }
 
 // WithIngressCheck pings the ingress after interval of silence, while the client has a connection and another
@@ -55,12 +73,12 @@ func WithLoginObserver(observer func(Login)) Option {
 // and not up to 12 s. It is off by default, because each ping costs two packets: see journal/ingress-failures.md.
 // Use it where hosts send urgent messages on idle connections. An interval below 100 ms counts as that, and 0 is off.
 func WithIngressCheck(interval time.Duration) Option {
-	return func(o *device.Options) { o.IngressCheckInterval = interval }
+	return func(o *clientOptions) { o.IngressCheckInterval = interval }
 }
 
 // WithMemoryLimit bounds the buffers of all connections together, in bytes. The default is 256 MiB.
 func WithMemoryLimit(limit int64) Option {
-	return func(o *device.Options) { o.MemoryLimit = limit }
+	return func(o *clientOptions) { o.MemoryLimit = limit }
 }
 
 type listenOptions struct {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime/pprof"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +48,32 @@ func TestAbandonedListenLeavesNoTerminator(t *testing.T) {
 		_, err := device.Dial(ctx, "echo")
 		return errors.Is(err, sdk.ErrNoTerminator)
 	})
+}
+
+func TestCloseEndsTheGoroutinesOfAClient(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{})
+	listener := c.listen("host")
+	hasGoroutine := func() bool {
+		var profile strings.Builder
+		requireNoError(t, pprof.Lookup("goroutine").WriteTo(&profile, 1))
+		return strings.Contains(profile.String(), t.Name()+"-device")
+	}
+	var device *sdk.Client
+	// A goroutine inherits the labels of the one that starts it.
+	pprof.Do(t.Context(), pprof.Labels("owner", t.Name()+"-device"), func(context.Context) {
+		device = c.newClient("device")
+		c.connectPair(device, listener)
+	})
+	if !hasGoroutine() {
+		t.Fatal("the open client has no labelled goroutine")
+	}
+	requireNoError(t, device.Close())
+	c.WaitUntil("the closed client has no goroutine", func() bool { return !hasGoroutine() })
+}
+
+func TestNewRefusesAnInvalidIdentity(t *testing.T) {
+	if _, err := sdk.New([]byte("not an identity file")); !errors.Is(err, sdk.ErrInvalidArgument) {
+		t.Errorf("error=%v, expected ErrInvalidArgument", err)
+	}
 }

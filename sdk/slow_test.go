@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	"github.com/wirrin-logistics/holdfast/sdk"
 )
@@ -70,7 +71,7 @@ func (c *slowConn) Write(data []byte) (int, error) {
 }
 
 func (c *cluster) newSlowClient(name string, network *slowNetwork, routers ...string) *sdk.Client {
-	created := sdk.New(c.issueDeviceCredentials(name), sdk.WithNetwork(network), sdk.WithRouters(routers...), sdk.WithLogger(c.Logger))
+	created := testcluster.NewClient(c, c.issueDeviceCredentials(name), sdk.WithNetwork(network), sdk.WithRouters(routers...), sdk.WithLogger(c.Logger))
 	c.Cleanup(func() { _ = created.Close() })
 	return created
 }

@@ -32,10 +32,16 @@ type pingReply struct {
 func (a *application) newPingCommand() *cobra.Command {
 	command := &cobra.Command{Use: "ping SERVICE", Short: "Open circuits to a service and show their path and round trip", Args: cobra.ExactArgs(1)}
 	count := command.Flags().IntP("count", "c", 3, "number of circuits")
+	route := command.Flags().Int("route", 0, "test only route 1 or 2 (default: the faster one)")
 	command.PreRun = func(*cobra.Command, []string) { a.setDefaultLogLevel(slog.LevelWarn) }
 	a.setOverlayRun(command, func(ctx context.Context, overlay *sdk.Client, arguments []string) error {
 		if *count < 1 || *count > maxPingCount {
 			return newUsageError("--count=%d, expected 1 to %d", *count, maxPingCount)
+		}
+		if *route < 0 || *route > 2 {
+			return newUsageError("--route=%d, expected 1 or 2", *route)
+		} else if *route > 0 {
+			ctx = sdk.WithOneRoute(ctx, *route == 2)
 		}
 		api, err := apiclient.Open(a.identityFile, apiclient.Options{Controller: a.controller})
 		if err != nil {

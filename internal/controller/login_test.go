@@ -63,7 +63,7 @@ func TestLoginsMakeNoDiskWriteAndNoPeerCall(t *testing.T) {
 
 	var routedCount atomic.Int64
 	direct := c.connect(credentials)
-	device := sdk.New(credentials, sdk.WithLogger(c.Logger), sdk.WithLoginObserver(func(sdk.Login) { routedCount.Add(1) }))
+	device := testcluster.NewClient(t, credentials, sdk.WithLogger(c.Logger), sdk.WithLoginObserver(func(sdk.Login) { routedCount.Add(1) }))
 	defer device.Close()
 	var logins errgroup.Group
 	logins.SetLimit(8)

@@ -24,7 +24,7 @@ import (
 )
 
 func (c *testCluster) openSDK(credentials *pki.Credentials) *sdk.Client {
-	device := sdk.New(credentials, sdk.WithLogger(c.Logger))
+	device := testcluster.NewClient(c, credentials, sdk.WithLogger(c.Logger))
 	c.Cleanup(func() { _ = device.Close() })
 	return device
 }

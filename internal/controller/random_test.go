@@ -14,7 +14,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
-	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 // drawValue prefers the IDs that exist, and boundary values.
@@ -134,7 +133,7 @@ func TestRandomMessagesStopNoNode(t *testing.T) {
 	must(c.Admin.ListLinks(t.Context(), &apiv1.ListRuntimeRequest{}))
 	must(c.Admin.ListCircuits(t.Context(), &apiv1.ListRuntimeRequest{}))
 	must(c.Admin.GetNetwork(t.Context(), &apiv1.GetNetworkRequest{}))
-	device := sdk.New(identity)
+	device := testcluster.NewClient(t, identity)
 	defer device.Close()
 	testcluster.RetryTransient(t, device.Services)
 }

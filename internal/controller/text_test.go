@@ -8,13 +8,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/testcluster"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
-	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 func TestInvalidUTF8DoesNotEndAuditStream(t *testing.T) {
 	c := startCluster(t, 1)
 	c.startNetwork()
-	device := sdk.New(c.enroll(&apiv1.Identity{Name: "scanner"}))
+	device := testcluster.NewClient(t, c.enroll(&apiv1.Identity{Name: "scanner"}))
 	defer device.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()

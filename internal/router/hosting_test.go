@@ -34,7 +34,7 @@ func TestRouterHostedTerminator(t *testing.T) {
 	f.ApplyTransaction(store.Put(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()}))
 	credentials := f.IssueCredentials(pki.RoleIdentity, "device")
 	credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: f.router.Address()}}
-	overlay := sdk.New(credentials)
+	overlay := testcluster.NewClient(t, credentials)
 	defer overlay.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()

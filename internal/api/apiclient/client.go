@@ -24,7 +24,7 @@ import (
 type Options struct {
 	// Controller is the only HOST:PORT to use, if set.
 	Controller string
-	Network    transport.Network
+	Network    transport.Dialer
 	// ReadIDToken returns the ID token that a staff identity sends with each request, or "".
 	ReadIDToken func() string
 }

@@ -187,12 +187,12 @@ func (e *endpoint) requestHealth(ctx context.Context) (quorumAge time.Duration, 
 }
 
 type observedNetwork struct {
-	transport.Network
+	transport.Dialer
 	endpoint *endpoint
 }
 
 func (n observedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := n.Network.Dial(ctx, address)
+	conn, err := n.Dialer.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

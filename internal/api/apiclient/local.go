@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apicodec"
-	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // localAddress names the controller of a local socket in URLs and errors.
@@ -14,7 +13,6 @@ const localAddress = "localhost:0"
 
 // localNetwork connects every address to the socket in a data directory.
 type localNetwork struct {
-	transport.Network
 	dataDirectory string
 }
 

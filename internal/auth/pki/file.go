@@ -53,21 +53,20 @@ func (b bundle) encode() []byte {
 	return content
 }
 
-func (b bundle) save(path string, header fileHeader, keys map[string]crypto.Signer) error {
+// encodeFile ignores errors, which only an unsupported type of header or key can cause.
+func (b bundle) encodeFile(header fileHeader, keys map[string]crypto.Signer) []byte {
 	header.Version = fileVersion
-	encodedHeader, err := json.Marshal(header)
-	if err != nil {
-		return err
-	}
+	encodedHeader, _ := json.Marshal(header)
 	b[blockHeader] = [][]byte{encodedHeader}
 	for blockType, key := range keys {
-		der, err := x509.MarshalPKCS8PrivateKey(key)
-		if err != nil {
-			return err
-		}
+		der, _ := x509.MarshalPKCS8PrivateKey(key)
 		b[blockType] = [][]byte{der}
 	}
-	return atomicfile.Write(path, b.encode(), atomicfile.Private)
+	return b.encode()
+}
+
+func (b bundle) save(path string, header fileHeader, keys map[string]crypto.Signer) error {
+	return atomicfile.Write(path, b.encodeFile(header, keys), atomicfile.Private)
 }
 
 func decodeBundle(content []byte) (bundle, fileHeader, error) {
@@ -106,17 +105,22 @@ func parseKey[Key crypto.Signer](blocks bundle, blockType string) (Key, error) {
 
 // Save replaces the file at path atomically, with mode 0600.
 func (c *Credentials) Save(path string) error {
+	return atomicfile.Write(path, c.Encode(), atomicfile.Private)
+}
+
+// Encode returns the content of the file that Save writes.
+func (c *Credentials) Encode() []byte {
 	keys := map[string]crypto.Signer{blockTLSKey: c.Key}
 	if c.Issuer != nil {
 		keys = map[string]crypto.Signer{blockTLSKey: c.TLSKey, blockNodeKey: c.Key, blockIssuerKey: c.Issuer.key}
 	}
 	header := fileHeader{Controllers: c.Controllers, Routers: c.Routers, RevokedIssuers: c.RevokedIssuers}
-	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.save(path, header, keys)
+	return bundle{blockCertificate: c.Chain, blockRoot: c.Roots}.encodeFile(header, keys)
 }
 
 // LoadCredentials reads and verifies a file that Save wrote.
 func LoadCredentials(path string) (*Credentials, error) {
-	return loadFile(path, "credentials", parseCredentials)
+	return loadFile(path, "credentials", ParseCredentials)
 }
 
 func loadFile[Content any](path, description string, parse func([]byte) (*Content, error)) (*Content, error) {
@@ -131,7 +135,8 @@ func loadFile[Content any](path, description string, parse func([]byte) (*Conten
 	return parsed, nil
 }
 
-func parseCredentials(content []byte) (*Credentials, error) {
+// ParseCredentials verifies what Encode returned.
+func ParseCredentials(content []byte) (*Credentials, error) {
 	blocks, header, err := decodeBundle(content)
 	if err != nil {
 		return nil, err

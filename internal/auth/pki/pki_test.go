@@ -192,7 +192,7 @@ func FuzzParseCredentials(f *testing.F) {
 		f.Add(must(os.ReadFile(path)))
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if credentials, err := parseCredentials(content); err == nil && credentials.ID == 0 {
+		if credentials, err := ParseCredentials(content); err == nil && credentials.ID == 0 {
 			t.Error("accepted credentials with ID 0")
 		}
 	})

@@ -30,7 +30,7 @@ type Options struct {
 	// Routers is as in Config. Controller, if set, is the only one to ask for the directory.
 	Routers    []string
 	Controller string
-	Network    transport.Network
+	Network    transport.Dialer
 	Logger     *slog.Logger
 	// IDTokenSource and OnLogin may be nil. They are called without the lock.
 	IDTokenSource func(context.Context) (string, error)

@@ -29,7 +29,7 @@ var (
 
 // attemptNetwork opens the TCP connection of one attachment, and asks the machine whether to use it.
 type attemptNetwork struct {
-	transport.Network
+	transport.Dialer
 	client     *Client
 	attachment *Attachment
 	timeout    time.Duration
@@ -38,7 +38,7 @@ type attemptNetwork struct {
 }
 
 func (n *attemptNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, roundTrip, err := netdial.DialTimed(ctx, n.Network.Dial, address, n.timeout)
+	conn, roundTrip, err := netdial.DialTimed(ctx, n.Dialer.Dial, address, n.timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (c *Client) connect(attachment *Attachment, timeout time.Duration) {
 	defer cancel(nil)
 	timer := time.AfterFunc(transport.ConnectTimeout, func() { cancel(errTimeout) })
 	defer timer.Stop()
-	network := &attemptNetwork{Network: c.options.Network, client: c, attachment: attachment, timeout: timeout, timer: timer}
+	network := &attemptNetwork{Dialer: c.options.Network, client: c, attachment: attachment, timeout: timeout, timer: timer}
 	secured, err := transport.DialTLS(ctx, network, router.Address, c.Credentials().ClientTLS(protocol.Edge, pki.RoleRouter))
 	if err != nil {
 		c.reportDisconnect(attachment, cmp.Or(context.Cause(ctx), err))

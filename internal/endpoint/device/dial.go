@@ -1,7 +1,6 @@
 package device
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,20 +27,6 @@ type DialRequest struct {
 	FailsOnRefusal bool
 	// OnlyRoute, if not nil, is the one route that the open takes.
 	OnlyRoute *protocol.Route
-}
-
-type onlyRouteKey struct{}
-
-// WithOnlyRoute makes the dials under the returned context test route. An open
-// otherwise takes both routes, and only the faster one is ever seen to work.
-func WithOnlyRoute(ctx context.Context, route protocol.Route) context.Context {
-	return context.WithValue(ctx, onlyRouteKey{}, &route)
-}
-
-// FindOnlyRoute returns the route of WithOnlyRoute, or nil.
-func FindOnlyRoute(ctx context.Context) *protocol.Route {
-	route, _ := ctx.Value(onlyRouteKey{}).(*protocol.Route)
-	return route
 }
 
 // dial is one call of Machine.Dial. It waits in its target or has a channel, and

@@ -21,7 +21,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 )
 
 // These are about the bytes that cross the control connections for one operation, both ways.

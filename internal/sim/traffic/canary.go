@@ -6,12 +6,11 @@ import (
 	"sync"
 	"time"
 
-	machine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/sim/timeline"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	"github.com/wirrin-logistics/holdfast/sdk"
 )
 
 // canaryPeriod is the resolution of the time from a router's start to its first reply.
@@ -48,9 +47,9 @@ func (d *Devices) timeRestart(ctx context.Context, canary *device, router *plan.
 	)
 	for attempt := 0; d.child.SleepUntil(ctx, start+time.Duration(attempt)*canaryPeriod); attempt++ {
 		services := p.Nodes[hosts[attempt%len(hosts)]].Services
-		for _, route := range []protocol.Route{protocol.RouteFirst, protocol.RouteSecond} {
+		for _, isSecond := range []bool{false, true} {
 			dials.Go(func() {
-				result := canary.sendRequest(machine.WithOnlyRoute(ctx, route), canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
+				result := canary.sendRequest(sdk.WithOneRoute(ctx, isSecond), canary.client, &p.Services[services[attempt/len(hosts)%len(services)]], requestHeader{kind: requestOnce})
 				if result.err != nil {
 					return
 				}

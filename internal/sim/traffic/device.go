@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,11 @@ func newClient(credentials *pki.Credentials, network *faultnet.Network, options 
 	for index, router := range credentials.Routers {
 		names[index] = router.Name
 	}
-	return sdk.New(credentials, append(options, sdk.WithNetwork(network), sdk.WithRouters(names...))...)
+	client, err := sdk.New(credentials.Encode(), append(options, sdk.WithNetwork(network), sdk.WithRouters(names...))...)
+	if err != nil {
+		panic(fmt.Errorf("the generated identity=%q is invalid: %w", credentials.Name, err))
+	}
+	return client
 }
 
 // createClient needs mutex, once the traffic runs.

@@ -79,7 +79,7 @@ func runHandshake(ctx context.Context, conn net.Conn, config *tls.Config, secure
 }
 
 // DialTLS connects to address and completes the handshake.
-func DialTLS(ctx context.Context, network Network, address string, config *tls.Config) (*tls.Conn, error) {
+func DialTLS(ctx context.Context, network Dialer, address string, config *tls.Config) (*tls.Conn, error) {
 	connectContext, cancel := context.WithTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	conn, err := network.Dial(connectContext, address)

@@ -7,9 +7,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
-// Network opens TCP connections.
-type Network interface {
+// Dialer opens TCP connections.
+type Dialer interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Network also accepts them.
+type Network interface {
+	Dialer
 	Listen(address string) (net.Listener, error)
 }
 
