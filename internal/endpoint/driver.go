@@ -63,7 +63,7 @@ func (d *Driver) LockWithBatch(batch *transport.Batch) {
 // Unlock sets the timer, releases the lock, and then writes the frames that were sent under it.
 func (d *Driver) Unlock() {
 	if !d.isClosed {
-		d.alarm.SetBy(d.now, max(d.timers.Deadline(), d.resumeAt))
+		d.alarm.Set(d.now, max(d.timers.Deadline(), d.resumeAt))
 	}
 	if d.recordHold != nil {
 		d.recordHold(clock.ReadProcessClock().Sub(d.now))

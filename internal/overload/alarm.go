@@ -9,11 +9,15 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// maxIdleYield is above the time that a yield takes in a process with no backlog.
-const maxIdleYield = 200 * time.Microsecond
-
-// maxAlarmLateness is above the lateness of a timer in an idle process, and far below every timeout.
-const maxAlarmLateness = 3 * time.Millisecond
+const (
+	// maxIdleYield is above the time that a yield takes in a process with no backlog.
+	maxIdleYield = 200 * time.Microsecond
+	// maxAlarmLateness is above the lateness of a timer in an idle process, and far below every timeout.
+	maxAlarmLateness = 3 * time.Millisecond
+	// maxAlarmAdvance spares a busy process the moves of its timer. An idle one follows its
+	// deadline, because a timer that fires for nothing wakes the runtime's threads five times.
+	maxAlarmAdvance = 50 * time.Millisecond
+)
 
 // awaitInputIfLate yields, and calls AwaitInput if that ends more than margin after dueAt. It
 // spares an idle process the system calls. A new goroutine goes ahead of all others, so it must yield to see a backlog.
@@ -35,7 +39,7 @@ func MeasureInputDelay() time.Duration {
 // for the input that is ready, so that no timeout overtakes its answer. Its methods require the owner's lock.
 type Alarm struct {
 	timer *time.Timer
-	// deadline is the earliest clock.Instant that was set since the last Clear.
+	// deadline is the clock.Instant at which timer fires.
 	deadline atomic.Int64
 }
 
@@ -50,9 +54,10 @@ func NewAlarm(run func()) *Alarm {
 	return a
 }
 
-// SetBy makes the Alarm due at deadline, unless it is due earlier. Both instants are on clock.ReadProcessClock.
-func (a *Alarm) SetBy(now, deadline clock.Instant) {
-	if deadline = max(deadline, now); int64(deadline) < a.deadline.Load() {
+// Set makes the Alarm due at deadline, or up to maxAlarmAdvance before it. Both instants are on clock.ReadProcessClock.
+func (a *Alarm) Set(now, deadline clock.Instant) {
+	deadline = max(deadline, now)
+	if armed := clock.Instant(a.deadline.Load()); deadline < armed || deadline.Sub(armed) > maxAlarmAdvance {
 		a.deadline.Store(int64(deadline))
 		a.timer.Reset(deadline.Sub(now))
 	}

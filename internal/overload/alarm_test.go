@@ -8,7 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-func TestAlarmKeepsItsEarliestDeadline(t *testing.T) {
+func TestAlarmFollowsItsLastDeadline(t *testing.T) {
 	const delay = 5 * time.Millisecond
 	var mutex sync.Mutex
 	var alarm *Alarm
@@ -22,8 +22,8 @@ func TestAlarmKeepsItsEarliestDeadline(t *testing.T) {
 	for range 3 {
 		mutex.Lock()
 		now := clock.ReadProcessClock()
-		for _, deadline := range []clock.Instant{now.Add(time.Hour), now.Add(delay), now.Add(time.Hour), clock.Never} {
-			alarm.SetBy(now, deadline)
+		for _, deadline := range []clock.Instant{now.Add(time.Hour), clock.Never, now.Add(time.Hour), now.Add(delay)} {
+			alarm.Set(now, deadline)
 		}
 		mutex.Unlock()
 		select {

@@ -137,7 +137,7 @@ func (r *Router) runStep(batch *transport.Batch, step func(now clock.Instant)) {
 	step(now)
 	r.node.Links.DeliverLocalFrames(now)
 	r.batch = nil
-	r.alarm.SetBy(now, r.node.Timers.Deadline())
+	r.alarm.Set(now, r.node.Timers.Deadline())
 }
 
 // runAndFlush is runStep for a caller that has no batch.

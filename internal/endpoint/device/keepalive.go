@@ -71,7 +71,12 @@ func (a *Attachment) recordReceipt(now, receivedAt clock.Instant) {
 	}
 	a.detector.Receive(receivedAt)
 	a.isAwaited = false
-	a.machine.config.Timers.ScheduleBy(&a.timer, a.computeCheckDeadline())
+	if a.requests.Len() == 0 {
+		// An answered ping's timeout would otherwise wake an idle device.
+		a.machine.config.Timers.Schedule(&a.timer, a.computeDeadline())
+	} else {
+		a.machine.config.Timers.ScheduleBy(&a.timer, a.computeCheckDeadline())
+	}
 	if a.isSuspect {
 		a.isSuspect = false
 		a.healthyAt = now
