@@ -151,7 +151,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	host.initialize(host, true, incoming.Has(stream.FlagPacketFlow), incoming.Destination)
 	host.id = envelope.Stream
 	host.key = open.key
-	host.slot = l.streams.add(host.id, host)
+	l.streams.add(host.id, host)
 	l.openCount++
 	l.endpoint.charge(source.account, usage{streamCount: 1})
 	owner := l.findAssociation(now, header)

@@ -92,8 +92,6 @@ type Stream struct {
 	options *streamOptions
 	id      secure.StreamID
 	key     secure.StreamKey
-	// slot is the stream's in Listener.streams, at a host.
-	slot uint32
 }
 
 type streamOptions struct {

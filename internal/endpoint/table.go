@@ -27,7 +27,10 @@ func (t *table[Key, Value]) get(key Key) *Value {
 	return nil
 }
 
-// getSlot returns the value in a slot that add has returned. After its removal that is nil or another value.
+// findSlot returns the slot of a key that has an entry.
+func (t *table[Key, Value]) findSlot(key Key) uint32 { return t.slots[key] }
+
+// getSlot returns the value in a slot that findSlot has returned. After its removal that is nil or another value.
 func (t *table[Key, Value]) getSlot(slot uint32) *Value {
 	if int(slot/tableBlockSize) >= len(t.blocks) {
 		return nil
@@ -35,8 +38,8 @@ func (t *table[Key, Value]) getSlot(slot uint32) *Value {
 	return *t.locate(slot)
 }
 
-// add adds the entry of a key that has none, and returns its slot.
-func (t *table[Key, Value]) add(key Key, value *Value) uint32 {
+// add adds the entry of a key that has none.
+func (t *table[Key, Value]) add(key Key, value *Value) {
 	if t.slots == nil {
 		t.slots = map[Key]uint32{}
 	}
@@ -48,7 +51,6 @@ func (t *table[Key, Value]) add(key Key, value *Value) uint32 {
 	}
 	t.slots[key] = slot
 	*t.locate(slot) = value
-	return slot
 }
 
 // remove removes the entry of key, if there is one.

@@ -41,7 +41,7 @@ func TestEveryCircuitOfAStoppedRouterIsLoggedOrCounted(t *testing.T) {
 			c.PutObjects(&apiv1.Terminator{Name: "hosted", Service: "echo", Router: "transit", Target: target.Addr().String()})
 			credentials := c.IssueCredentials(pki.RoleIdentity, "device")
 			credentials.Routers = []pki.RouterAddress{{Name: "transit", Address: running.Address()}}
-			overlay := sdk.New(credentials)
+			overlay := testcluster.NewClient(t, credentials)
 			defer overlay.Close()
 			for index := range circuitCount {
 				testcluster.RetryTransient(t, func(ctx context.Context) (*sdk.Conn, error) { return overlay.Dial(ctx, "echo") })

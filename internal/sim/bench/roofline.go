@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
 )
 
 // These are about the bytes that cross the control connections for one operation, both ways.
