@@ -161,6 +161,8 @@ func parseRow(file *textfile.File, header csvHeader, line int, cells []string) (
 		return nil, file.NewError(line, "the row has %d cells and the header has %d; put a cell that contains %q in double quotes", len(cells), header.columnCount, header.delimiter)
 	case !utf8.ValidString(name) || !utf8.ValidString(attributes):
 		return nil, file.NewError(line, "the row is not valid UTF-8; save the file as CSV UTF-8")
+	case strings.EqualFold(name, "total") && !strings.ContainsFunc(attributes, unicode.IsLetter):
+		return nil, file.NewError(line, "name %q with no attribute is a spreadsheet's total row; delete the row, or define that identity with apply", name)
 	case strings.Contains(name, "E+") && scientificNotation.MatchString(name):
 		return nil, file.NewError(line, "name %.64q is a number that a spreadsheet rounded; format the column as text", name)
 	}

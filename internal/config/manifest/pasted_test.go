@@ -52,3 +52,9 @@ func TestPastedValuesAreRefusedByTheAPIAndStillApplyFromTheLog(t *testing.T) {
 		t.Errorf("ParseRanges = %v, expected the stored service to keep its valid address", err)
 	}
 }
+
+func TestTotalRowIsNoIdentity(t *testing.T) {
+	if _, err := ParseCSV("list.csv", []byte("name,attributes,count\nscanner-1,scanner,1\nTotal,,1\n")); err == nil || !strings.Contains(err.Error(), "list.csv:3") {
+		t.Errorf("error = %v, expected one for line 3", err)
+	}
+}

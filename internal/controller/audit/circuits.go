@@ -65,7 +65,7 @@ func (l *Log) RecordCircuits(snapshot *store.Snapshot, ingress ids.Router, incar
 	if report.HasCrashed {
 		encoder.records = accesslog.AppendRecord(encoder.records, &apiv1.AuditEvent{
 			TimeMs: encoder.nowMs, Type: TypeDropped, Router: encoder.event.Router,
-			Detail: "the router has restarted after a crash, so the circuits that it had not reported are missing",
+			Detail: "the router has restarted after a crash or a full disk, so any circuits that it had not reported are missing",
 		})
 	}
 	l.publish(encoder.records, l.accessWriter)

@@ -128,6 +128,9 @@ func (t *Table) Run(ctx context.Context, file File) {
 		startedAt := time.Now()
 		if err := t.save(ctx, file); err != nil {
 			file.Logger.Warn("cannot save when devices were last seen", "path", file.Path, "error", err)
+			t.mutex.Lock()
+			t.isChanged = true
+			t.mutex.Unlock()
 			interval = maxSaveInterval
 			continue
 		}

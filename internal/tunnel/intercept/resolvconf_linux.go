@@ -185,6 +185,10 @@ func editFile(path string, edit func(string) string) error {
 		return err
 	}
 	edited := edit(string(content))
+	// The file grows first, so that a full disk fails before any text is overwritten.
+	if _, err := file.WriteAt([]byte(strings.Repeat("\n", max(0, len(edited)-len(content)))), int64(len(content))); err != nil {
+		return err
+	}
 	// Until the truncation, readers see empty lines instead of the rest of the old text.
 	padding := strings.Repeat("\n", max(0, len(content)-len(edited)))
 	if _, err := file.WriteAt([]byte(edited+padding), 0); err != nil {
