@@ -146,7 +146,7 @@ func (o *overloadOptions) startHerd(ctx context.Context, bed *testbed.Testbed) (
 	b.residents = newConnectLoad(residents, n.services, rand.NewPCG(o.seed, 0))
 	b.displaced = newConnectLoad(devices, n.services, rand.NewPCG(o.seed, 1))
 	for _, service := range services {
-		opened, err := openStreams(ctx, bed, devices, service, len(devices))
+		opened, err := openStreams(ctx, bed, devices, service, len(devices), maxProbedCount/len(services))
 		if err != nil {
 			return nil, err
 		}

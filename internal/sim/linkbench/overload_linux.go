@@ -262,7 +262,7 @@ func (b *nodeBench) measureOverload(ctx context.Context, capacity, factor float6
 	if err := b.waitUntilNormal(ctx); err != nil {
 		return result, err
 	}
-	established, err := openStreams(ctx, b.network.bed, b.clients, b.network.services[0], b.streamCount)
+	established, err := openStreams(ctx, b.network.bed, b.clients, b.network.services[0], b.streamCount, maxProbedCount)
 	if err != nil {
 		return result, err
 	}

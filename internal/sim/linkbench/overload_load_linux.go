@@ -114,8 +114,8 @@ type establishedStreams struct {
 	echoes []outcome
 }
 
-// openStreams opens count streams to service, spread over clients, and starts the echoes.
-func openStreams(ctx context.Context, bed *testbed.Testbed, clients []*sdk.Client, service string, count int) (*establishedStreams, error) {
+// openStreams opens count streams to service, spread over clients, and starts the echoes on the first probedCount.
+func openStreams(ctx context.Context, bed *testbed.Testbed, clients []*sdk.Client, service string, count, probedCount int) (*establishedStreams, error) {
 	s := &establishedStreams{streams: make([]workload.Echo, count)}
 	err := runForEach(count, func(index int) error {
 		return bed.WaitUntilReady(ctx, func() (err error) {
@@ -129,7 +129,7 @@ func openStreams(ctx context.Context, bed *testbed.Testbed, clients []*sdk.Clien
 		return nil, err
 	}
 	ctx, s.stop = context.WithCancel(ctx)
-	probed := s.streams[:min(count, maxProbedCount)]
+	probed := s.streams[:min(count, probedCount)]
 	for index, stream := range probed {
 		firstDueAt := time.Now().Add(echoInterval * time.Duration(index) / time.Duration(len(probed)))
 		s.probes.Go(func() { s.probe(ctx, stream, firstDueAt) })
