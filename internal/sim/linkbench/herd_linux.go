@@ -29,7 +29,7 @@ const (
 	residentRate     = 100
 	// remoteConnectDelay makes a router look too far away for a standby.
 	remoteConnectDelay = 20 * time.Millisecond
-	maxDialCount       = 64
+	maxDialCount       = 4000
 	herdPollInterval   = 100 * time.Millisecond
 )
 
@@ -77,7 +77,7 @@ type herdResult struct {
 type remoteNetwork struct {
 	*testbed.Namespace
 	remoteAddresses []string
-	// dials bounds the unfinished connections, each of which holds a thread and a file descriptor.
+	// dials bounds the unfinished connections, each of which holds a file descriptor.
 	dials *semaphore.Weighted
 }
 

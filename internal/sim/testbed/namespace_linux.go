@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
+	"syscall"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -34,22 +37,32 @@ func (t *Testbed) AddNamespace() (*Namespace, error) {
 	return namespace, err
 }
 
-// runAndRestoreNamespace runs action on one thread, which action may move to another namespace.
-func runAndRestoreNamespace(action func() error) error {
+// lockThread keeps the goroutine on its thread, which may change its namespace until the first call of restore.
+func lockThread() (restore func() error, err error) {
 	runtime.LockOSThread()
 	original, err := netns.Get()
 	if err != nil {
 		runtime.UnlockOSThread()
+		return nil, err
+	}
+	return sync.OnceValue(func() error {
+		defer original.Close()
+		// After a failure the thread stays locked, so no other goroutine runs in the wrong namespace.
+		err := netns.Set(original)
+		if err == nil {
+			runtime.UnlockOSThread()
+		}
+		return err
+	}), nil
+}
+
+// runAndRestoreNamespace runs action on one thread, which action may move to another namespace.
+func runAndRestoreNamespace(action func() error) error {
+	restore, err := lockThread()
+	if err != nil {
 		return err
 	}
-	defer original.Close()
-	actionErr := action()
-	if err := netns.Set(original); err != nil {
-		// The thread stays locked, so no other goroutine runs in the wrong namespace.
-		return errors.Join(actionErr, err)
-	}
-	runtime.UnlockOSThread()
-	return actionErr
+	return errors.Join(action(), restore())
 }
 
 // Enter runs action in the namespace. Goroutines that action starts are outside it.
@@ -62,13 +75,17 @@ func (n *Namespace) Enter(action func() error) error {
 	})
 }
 
-// Dial connects from the namespace. The host in address must be an IP address.
+// Dial connects from the namespace, and holds a thread only until the socket exists. The host in address must be an IP address.
 func (n *Namespace) Dial(ctx context.Context, address string) (conn net.Conn, err error) {
-	err = n.Enter(func() error {
-		conn, err = new(net.Dialer).DialContext(ctx, "tcp4", address)
-		return err
-	})
-	return conn, err
+	restore, err := lockThread()
+	if err != nil {
+		return nil, err
+	}
+	if err = netns.Set(n.handle); err == nil {
+		dialer := net.Dialer{Control: func(string, string, syscall.RawConn) error { return restore() }}
+		conn, err = dialer.DialContext(ctx, "tcp4", address)
+	}
+	return conn, cmp.Or(err, restore())
 }
 
 // NewDialFunc returns a function that connects to address from the namespace.
