@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -82,7 +83,7 @@ func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *pro
 	if isFirst {
 		l.handshakes[id] = pending
 		e.charge(payer, usage{sessionCount: 1})
-		e.scheduler.Submit(now, uint64(header.Identity), len(segment), pending.start)
+		e.scheduler.Submit(now, overload.Task{Key: uint64(header.Identity), Size: len(segment), Timeout: overload.DropTimeout, Run: pending.start})
 	}
 }
 

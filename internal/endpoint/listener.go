@@ -110,7 +110,7 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 	if e.listeners == nil {
 		e.listeners = map[ids.Binding]*Listener{}
 		scheduler := overload.NewScheduler(overload.Config{
-			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: e.config.AfterInput,
+			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, AfterInput: e.config.AfterInput,
 		})
 		e.scheduler = &scheduler
 	}
@@ -203,14 +203,14 @@ func (l *Listener) offerStream(now clock.Instant, host *hostEnd) {
 
 // queueStream offers a new stream in its turn. The refusal of one that is shed proves that its early data was not delivered.
 func (l *Listener) queueStream(now clock.Instant, open protocol.Header, host *hostEnd, size int) {
-	l.endpoint.scheduler.Enqueue(now, uint64(open.Identity), size, func(now clock.Instant, refusal error) {
+	l.endpoint.scheduler.Enqueue(now, overload.Task{Key: uint64(open.Identity), Size: size, Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, refusal error) {
 		if refusal == nil {
 			l.offerStream(now, host)
 		} else if !host.HasEnded() {
 			l.sendLoad(now, &open)
 			host.Fail(now, refusal)
 		}
-	})
+	}})
 }
 
 // sendLoad tells the ingress of an open of the endpoint's level, if there is one.

@@ -47,7 +47,7 @@ func (h *pausedHost) dialWithHandshake() *dial {
 func TestShedStreamIsRefusedWithProof(t *testing.T) {
 	h := newPausedHost(t)
 	client := h.dial(DialOptions{EarlyData: []byte("request")})
-	h.run(overload.OpenTimeout + testRoundTrip)
+	h.run(overload.RefusalTimeout + testRoundTrip)
 	h.resume()
 	if h.run(time.Second); len(h.accepted) != 0 || !client.IsRefused() || !errors.Is(client.endError, apierror.Overloaded) {
 		t.Errorf("accepted_count=%d is_refused=%t error=%v, expected an authenticated OVERLOADED", len(h.accepted), client.IsRefused(), client.endError)
@@ -58,7 +58,7 @@ func TestShedHandshakeCostsNothingAndIsRepeated(t *testing.T) {
 	h := newPausedHost(t)
 	before := h.host.usage
 	client := h.dialWithHandshake()
-	h.run(overload.OpenTimeout + testRoundTrip)
+	h.run(overload.DropTimeout + testRoundTrip)
 	if h.resume(); h.handshakeCount != 0 || client.HasEnded() || h.host.usage != before || len(h.listener.heldCircuits) != 0 {
 		t.Fatalf("handshake_count=%d error=%v usage=%+v, expected a waiting dial for which the host holds nothing", h.handshakeCount, client.endError, h.host.usage)
 	}

@@ -56,9 +56,9 @@ func (q *Queue[Key, Value]) KeySize(key Key) int {
 	return 0
 }
 
-// Push adds value, unless size exceeds what is left of the key's share. now must not decrease between calls.
+// Push adds value, unless size exceeds what is left of the key's share. A size of 0 always fits. now must not decrease between calls.
 func (q *Queue[Key, Value]) Push(now clock.Instant, key Key, value Value, size int) (isQueued bool) {
-	if q.KeySize(key)+size > q.MaxSize-q.size {
+	if size > 0 && q.KeySize(key)+size > q.MaxSize-q.size {
 		return false
 	}
 	own := q.getOrCreateBacklog(key)
@@ -94,6 +94,14 @@ func (q *Queue[Key, Value]) getOrCreateBacklog(key Key) *backlog[Key, Value] {
 	own.previous.next, own.next.previous = own, own
 	q.backlogs[key] = own
 	return own
+}
+
+// Peek returns the value that Pop would remove.
+func (q *Queue[Key, Value]) Peek() (value Value, isFound bool) {
+	if q.next == nil {
+		return value, false
+	}
+	return q.next.first.value, true
 }
 
 // Pop removes the oldest value of the key whose turn it is. A caller that sheds calls PopExpired first.

@@ -69,8 +69,8 @@ func (l *Level) computeAllowance(duration time.Duration) float64 {
 	return 1 + duration.Seconds()/l.obeyedInterval.Seconds()
 }
 
-// RecordStart counts a task that was started.
-func (l *Level) RecordStart() { l.startCount++ }
+// RecordStarts counts tasks that were started.
+func (l *Level) RecordStarts(count int) { l.startCount += count }
 
 // Load returns the level as of the last Update, or nil. Each value is a new message.
 func (l *Level) Load() *wirev1.Load { return l.load }

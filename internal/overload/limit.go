@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -88,5 +89,6 @@ func (l *Limit) Load(now clock.Instant) *wirev1.Load {
 
 // NewRefusal returns the error of an operation that may not start.
 func (l *Limit) NewRefusal() error {
-	return apierror.New(apierror.Overloaded, "%s is overloaded, and admits one request of each source in interval=%s", l.node, l.interval)
+	message := fmt.Sprintf("%s is overloaded, and admits one request of each source in interval=%s", l.node, l.interval)
+	return &apierror.Error{Code: apierror.Overloaded, Message: message, RetryAfter: min(l.interval, Lifetime)}
 }

@@ -21,15 +21,28 @@ const (
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
-	// OpenTimeout is the longest wait of an open for its turn.
-	OpenTimeout = 500 * time.Millisecond
+	// RefusalTimeout is the longest wait of work whose source can be told that it was shed.
+	RefusalTimeout = 500 * time.Millisecond
+	// DropTimeout is that of an open that can only be dropped. Its client repeats it, so dropping it sooner would add load.
+	DropTimeout = 2 * time.Second
 	// maxQueueSize bounds the memory of one Scheduler's tasks, in bytes. Each counts as its size plus taskOverhead.
 	maxQueueSize = 32 << 20
 	taskOverhead = 256
 )
 
-// Task is new work. If refusal is not nil, the task was shed, and must only tell its source.
-type Task func(now clock.Instant, refusal error)
+// Task is new work that waits for its turn.
+type Task struct {
+	// Key is the source. Keys take turns.
+	Key uint64
+	// Size is the memory that Run holds, in bytes.
+	Size int
+	// Timeout is the wait at which the task is shed.
+	Timeout time.Duration
+	// Run is called once. If refusal is not nil, the task was shed, and must only tell its source.
+	Run func(now clock.Instant, refusal error)
+
+	queuedAt clock.Instant
+}
 
 // AfterInput calls run later, as a step of its own, once the input that is ready now has been handled.
 type AfterInput func(run func(now clock.Instant))
@@ -40,8 +53,6 @@ type Config struct {
 	Node string
 	// MinTurnLength is the least number of tasks that start between two passes over the input.
 	MinTurnLength int
-	// Timeout is the wait at which a task is shed.
-	Timeout time.Duration
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
 }
@@ -70,7 +81,7 @@ type route struct {
 
 // NewScheduler returns an idle Scheduler.
 func NewScheduler(config Config) Scheduler {
-	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: fairqueue.Queue[uint64, Task]{MaxSize: maxQueueSize, Timeout: config.Timeout}, level: Level{Node: config.Node}}
+	return Scheduler{config: config, turnLength: config.MinTurnLength, queue: fairqueue.Queue[uint64, Task]{MaxSize: maxQueueSize}, level: Level{Node: config.Node}}
 }
 
 // TryStart reports whether the caller may start one task of key now. Otherwise it must call Enqueue.
@@ -79,7 +90,7 @@ func (s *Scheduler) TryStart(now clock.Instant, key uint64) bool {
 	if s.config.AfterInput != nil && s.startedCount >= s.turnLength {
 		return false
 	}
-	s.level.RecordStart()
+	s.level.RecordStarts(1)
 	if s.config.AfterInput != nil {
 		if s.startedCount++; s.startedCount == s.turnLength {
 			s.endTurn(now)
@@ -93,19 +104,19 @@ func (s *Scheduler) endTurn(now clock.Instant) {
 	s.config.AfterInput(s.runTurn)
 }
 
-// Enqueue follows a TryStart that has failed. Keys take turns, and size is the memory that task holds.
-func (s *Scheduler) Enqueue(now clock.Instant, key uint64, size int, task Task) {
-	if !s.queue.Push(now, key, task, taskOverhead+size) {
-		task(now, s.newRefusal("queued_size=%d of this source, total_size=%d, limit=%d", s.queue.KeySize(key), s.queue.Size(), maxQueueSize))
+// Enqueue follows a TryStart that has failed.
+func (s *Scheduler) Enqueue(now clock.Instant, task Task) {
+	if task.queuedAt = now; !s.queue.Push(now, task.Key, task, taskOverhead+task.Size) {
+		task.Run(now, s.newRefusal("queued_size=%d of this source, total_size=%d, limit=%d", s.queue.KeySize(task.Key), s.queue.Size(), maxQueueSize))
 	}
 }
 
 // Submit is TryStart or else Enqueue.
-func (s *Scheduler) Submit(now clock.Instant, key uint64, size int, task Task) {
-	if s.TryStart(now, key) {
-		task(now, nil)
+func (s *Scheduler) Submit(now clock.Instant, task Task) {
+	if s.TryStart(now, task.Key) {
+		task.Run(now, nil)
 	} else {
-		s.Enqueue(now, key, size, task)
+		s.Enqueue(now, task)
 	}
 }
 
@@ -119,20 +130,19 @@ func (s *Scheduler) runTurn(now clock.Instant) {
 		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)
 	}
 	s.startedCount = s.turnLength
-	if now >= s.queue.Deadline() {
-		refusal := s.newRefusal("the request waited for timeout=%s behind queued_count=%d others", s.config.Timeout, s.queue.Len()-1)
-		for task, isFound := s.queue.PopExpired(now); isFound; task, isFound = s.queue.PopExpired(now) {
-			task(now, refusal)
-		}
-	}
-	for count := range s.turnLength {
+	for count := 0; count < s.turnLength; {
 		task, isFound := s.queue.Pop()
-		if !isFound {
+		switch wait := now.Sub(task.queuedAt); {
+		case !isFound:
 			s.startedCount = count
 			return
+		case wait >= task.Timeout:
+			task.Run(now, s.newRefusal("the request waited for queue_delay=%s, limit=%s", wait.Round(time.Millisecond), task.Timeout))
+		default:
+			count++
+			s.level.RecordStarts(1)
+			task.Run(now, nil)
 		}
-		s.level.RecordStart()
-		task(now, nil)
 	}
 	s.endTurn(now)
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
+// handshakeWaitTimeout is well below a device's timeout, so that no public-key work is done for one that has given up.
+const handshakeWaitTimeout = transport.HandshakeTimeout / 2
+
 // runAfterInput implements overload.AfterInput.
 func (r *Router) runAfterInput(step func(now clock.Instant)) {
 	go func() {
@@ -31,7 +34,7 @@ func (r *Router) admitDevices(config *tls.Config) *tls.Config {
 		}
 		source, refusals := maphash.Comparable(seed, transport.ParseSource(hello.Conn.RemoteAddr())), make(chan error, 1)
 		r.runStep(nil, func(now clock.Instant) {
-			r.node.Handshakes.Submit(now, source, 0, func(_ clock.Instant, refusal error) { refusals <- refusal })
+			r.node.Handshakes.Submit(now, overload.Task{Key: source, Timeout: handshakeWaitTimeout, Run: func(_ clock.Instant, refusal error) { refusals <- refusal }})
 		})
 		select {
 		case refusal := <-refusals:

@@ -29,7 +29,7 @@ func (d *Device) queueOpen(now clock.Instant, flags protocol.Flags, header proto
 		d.queuedOpens = map[uint64]struct{}{}
 	}
 	d.queuedOpens[header.Channel] = struct{}{}
-	d.server.Scheduler.Enqueue(now, uint64(d.identity.IdentityId), len(segment), func(now clock.Instant, refusal error) {
+	d.server.Scheduler.Enqueue(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: len(segment), Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, refusal error) {
 		_, isOpen := d.queuedOpens[header.Channel]
 		if delete(d.queuedOpens, header.Channel); len(d.queuedOpens) == 0 {
 			d.queuedOpens = nil
@@ -42,7 +42,7 @@ func (d *Device) queueOpen(now clock.Instant, flags protocol.Flags, header proto
 		default:
 			d.server.ingress.HandleSegment(now, d.client, flags, &header, segment)
 		}
-	})
+	}})
 }
 
 // sendLoad tells a device that starts new work of the router's level, if there is one.

@@ -46,13 +46,13 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 			finish(now, reply)
 		}
 	}
-	d.server.Scheduler.Submit(now, uint64(d.identity.IdentityId), call.Request.SizeVT(), func(now clock.Instant, shed error) {
+	d.server.Scheduler.Submit(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: call.Request.SizeVT(), Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, shed error) {
 		if refusal := cmp.Or(apierror.ToProto(shed), d.checkRequest(now)); refusal != nil {
 			call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
 		} else if !d.isRemoved {
 			d.server.pool.Call(now, call)
 		}
-	})
+	}})
 }
 
 // recordFailure makes the router refuse a key that is over its budget, without a packet to a controller.

@@ -137,7 +137,11 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	takesBoth := isFreeOpen && len(segment) <= protocol.MaxDuplicatedOpenSize
 	if isFreeOpen && !channel.IsRepeat {
 		// The circuit stays on the route that answers first.
-		if onlyIndex := entry.findOnlyOpenRoute(now); onlyIndex >= 0 {
+		onlyIndex := entry.findOnlyOpenRoute(now)
+		if onlyIndex < 0 {
+			onlyIndex = t.drawLoadedRoute(now, target)
+		}
+		if onlyIndex >= 0 {
 			index = onlyIndex
 			takesBoth = false
 		}

@@ -13,8 +13,9 @@ import (
 
 // listenerLoad is what a listener's host, and the routers on the way to it, admit. The ingress passes it on to the devices, which obey it.
 type listenerLoad struct {
-	// limits holds the strictest level on each route.
-	limits [2]overload.Limit
+	// host is the listener's own level, and routes holds that of the strictest router on each route.
+	host   overload.Limit
+	routes [2]overload.Limit
 	// updatedAt is when the last Load arrived, and sentAt when each connection was last told.
 	updatedAt clock.Instant
 	sentAt    map[*Client]clock.Instant
@@ -26,21 +27,51 @@ func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.
 		target.load = &listenerLoad{sentAt: map[*Client]clock.Instant{}}
 	}
 	target.load.updatedAt = now
-	isFromHost := load.GetBinding() != 0 && target.hasEgress(path)
-	for index := range target.load.limits {
-		if route := target.routes.routes[index].path; isFromHost || route.Len() >= path.Len() && route.Prefix(path.Len()) == path {
-			target.load.limits[index].Tighten(now, load, t.Random)
+	if load.GetBinding() != 0 && target.hasEgress(path) {
+		target.load.host.Update(now, load, t.Random)
+		return
+	}
+	for index := range target.load.routes {
+		if route := target.routes.routes[index].path; route.Len() >= path.Len() && route.Prefix(path.Len()) == path {
+			target.load.routes[index].Tighten(now, load, t.Random)
 		}
 	}
 }
 
-// selectLimit returns the level of the route that admits most, since an open takes both. It requires load.
-func (l *listener) selectLimit(now clock.Instant) *overload.Limit {
-	index := l.routes.selectRoute(now, 0)
-	if limits := &l.load.limits; l.routes.routes[1-index].isUsable(now) && limits[1-index].Interval(now) < limits[index].Interval(now) {
-		index = 1 - index
+// drawLoadedRoute returns the one route for an open while a router on either is overloaded, or else -1. It shares
+// the opens in proportion to what the routes admit. A second copy would cost such a router as much as another connect.
+func (t *Ingress) drawLoadedRoute(now clock.Instant, target *listener) int {
+	if target.load == nil || !target.hasTwoUsableRoutes(now) {
+		return -1
 	}
-	return &l.load.limits[index]
+	first, second := target.load.routes[0].Interval(now), target.load.routes[1].Interval(now)
+	switch {
+	case first+second == 0:
+		return -1
+	case t.DrawDuration(0, first+second) < second:
+		return 0
+	}
+	return 1
+}
+
+func (l *listener) hasTwoUsableRoutes(now clock.Instant) bool {
+	return l.routes.routes[0].isUsable(now) && l.routes.routes[1].isUsable(now)
+}
+
+// computeLoad returns the stricter of the host's level and that of the routes together. It requires load.
+func (l *listener) computeLoad(now clock.Instant) *wirev1.Load {
+	index := l.routes.selectRoute(now, 0)
+	combined := l.load.routes[index].Load(now)
+	if other := l.load.routes[1-index].Load(now); l.hasTwoUsableRoutes(now) && combined.IntervalUs > 0 {
+		combined.IntervalUs = uint32(uint64(combined.IntervalUs) * uint64(other.IntervalUs) / uint64(combined.IntervalUs+other.IntervalUs))
+		combined.DelayUs = min(combined.DelayUs, other.DelayUs)
+	}
+	if host := l.load.host.Load(now); host.IntervalUs >= combined.IntervalUs {
+		host.DelayUs += combined.DelayUs
+		combined = host
+	}
+	combined.Binding = uint64(l.binding)
+	return combined
 }
 
 // sendLoad tells client of a change in the listener's level. A frame with flow and flags follows, so it costs no write.
@@ -49,8 +80,7 @@ func (t *Ingress) sendLoad(now clock.Instant, client *Client, target *listener, 
 		return
 	}
 	target.load.sentAt[client] = now + 1
-	load := target.selectLimit(now).Load(now)
-	load.Binding = uint64(target.binding)
+	load := target.computeLoad(now)
 	client.conn.SendMessage(flow, flags&(protocol.FlagUrgent|protocol.FlagBackground), &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Load{Load: load}})
 }
 
@@ -60,8 +90,11 @@ func (t *Ingress) refuseUninformedOpen(now clock.Instant, client *Client, target
 	if target.load == nil {
 		return nil
 	}
-	limit := target.selectLimit(now)
-	if sentAt := target.load.sentAt[client]; limit.Interval(now) <= overload.BurstDuration || sentAt != 0 && now.Sub(sentAt) < overload.Lifetime {
+	if sentAt := target.load.sentAt[client]; sentAt != 0 && now.Sub(sentAt) < overload.Lifetime {
+		return nil
+	}
+	var limit overload.Limit
+	if limit.Update(now, target.computeLoad(now), t.Random); limit.Interval(now) <= overload.BurstDuration {
 		return nil
 	}
 	delete(target.load.sentAt, client)

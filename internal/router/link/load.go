@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -24,13 +25,15 @@ func (t *Table) admitOpen(now clock.Instant, flags protocol.Flags, header *proto
 		t.routeFrame(now, flags, header, frame, body)
 		return
 	}
-	queued, queuedAt := bytes.Clone(frame), now
-	t.Scheduler.Enqueue(now, uint64(header.Identity), len(queued), func(now clock.Instant, refusal error) {
-		isStale := flags&protocol.FlagRepair != 0 && now.Sub(queuedAt) > maxCopyDelay
-		if body, err := t.received.Parse(queued); err == nil && refusal == nil && !isStale {
+	queued, timeout := bytes.Clone(frame), overload.DropTimeout
+	if flags&protocol.FlagRepair != 0 {
+		timeout = maxCopyDelay
+	}
+	t.Scheduler.Enqueue(now, overload.Task{Key: uint64(header.Identity), Size: len(queued), Timeout: timeout, Run: func(now clock.Instant, refusal error) {
+		if body, err := t.received.Parse(queued); err == nil && refusal == nil {
 			t.routeFrame(now, flags, &t.received, queued, body)
 		}
-	})
+	}})
 }
 
 // newNotice returns the header of a frame from this router to the source of received.

@@ -22,12 +22,8 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// handshakeTurnLength handshakes, and the resumptions that follow them, take about as long as a turn of opens.
-	handshakeTurnLength = 4
-	// handshakeTimeout is half of a device's timeout, so that no public-key work is done for one that has given up.
-	handshakeTimeout = 5 * time.Second
-)
+// minHandshakeTurnLength is small, because a handshake and the resumptions that follow it cost as much as many opens.
+const minHandshakeTurnLength = 2
 
 // Options configures a Node.
 type Options struct {
@@ -89,8 +85,8 @@ func New(now clock.Instant, options Options) *Node {
 		handleConfig: options.HandleConfig,
 	}
 	name := fmt.Sprintf("router %q", options.Name)
-	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: overload.MinOpenTurnLength, Timeout: overload.OpenTimeout, AfterInput: options.AfterInput})
-	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: handshakeTurnLength, Timeout: handshakeTimeout, AfterInput: options.AfterInput})
+	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: overload.MinOpenTurnLength, AfterInput: options.AfterInput})
+	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: minHandshakeTurnLength, AfterInput: options.AfterInput})
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
 	n.Links = link.NewTable(environment, handler{n})

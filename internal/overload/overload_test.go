@@ -1,0 +1,150 @@
+package overload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+// model is one server and its sources in simulated time. A source that its level holds back gives up at once.
+type model struct {
+	now       clock.Instant
+	events    clock.Queue
+	random    *rand.Rand
+	scheduler Scheduler
+	limits    []Limit
+	// busyUntil is when the server has done the work that it has started.
+	busyUntil clock.Instant
+	// servedCount counts the tasks that started within a second, and heldCount those that were not sent.
+	servedCount, heldCount int
+}
+
+const (
+	taskCost = 400 * time.Microsecond
+	// inputCost is that of reading a task, and of refusing one.
+	inputCost    = taskCost / 10
+	oneWayDelay  = 20 * time.Millisecond
+	taskCapacity = float64(time.Second / (taskCost + inputCost))
+)
+
+func newModel(sourceCount int) *model {
+	m := &model{now: clock.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 1)), limits: make([]Limit, sourceCount)}
+	m.scheduler = NewScheduler(Config{Node: "server", MinTurnLength: MinOpenTurnLength, AfterInput: func(run func(clock.Instant)) { m.runOnServer(0, run) }})
+	return m
+}
+
+func (m *model) schedule(at clock.Instant, run func(clock.Instant)) {
+	m.events.Schedule(&clock.Timer{Fire: run}, at)
+}
+
+func (m *model) runOnServer(cost time.Duration, run func(clock.Instant)) {
+	m.busyUntil = max(m.busyUntil, m.now).Add(cost)
+	m.schedule(m.busyUntil, run)
+}
+
+func (m *model) send(source int) {
+	limit, sentAt := &m.limits[source], m.now
+	if limit.NextAllowedAt(m.now) > m.now {
+		m.heldCount++
+		return
+	}
+	limit.Take(m.now)
+	task := Task{Key: uint64(source), Timeout: RefusalTimeout, Run: func(now clock.Instant, refusal error) {
+		cost := inputCost
+		if refusal == nil && now.Sub(sentAt) < time.Second {
+			m.servedCount++
+		}
+		if refusal == nil {
+			cost = taskCost
+		}
+		m.busyUntil = max(m.busyUntil, now).Add(cost)
+	}}
+	m.schedule(m.now.Add(oneWayDelay), func(clock.Instant) {
+		m.runOnServer(inputCost, func(now clock.Instant) {
+			if load := m.scheduler.TakeLoad(now); load != nil {
+				m.schedule(now.Add(oneWayDelay), func(now clock.Instant) { limit.Update(now, load, m.random) })
+			}
+			m.scheduler.Submit(now, task)
+		})
+	})
+}
+
+// offer resets the counts, and runs Poisson arrivals at factor times the capacity.
+func (m *model) offer(factor float64, duration time.Duration) {
+	m.servedCount, m.heldCount = 0, 0
+	for next, end := m.now, m.now.Add(duration); next < end; next = next.Add(time.Duration(m.random.ExpFloat64() / factor / taskCapacity * float64(time.Second))) {
+		for m.events.Deadline() <= next {
+			m.now = m.events.Deadline()
+			m.events.FireNext(m.now)
+		}
+		m.now = next
+		m.send(m.random.IntN(len(m.limits)))
+	}
+}
+
+func TestLevelHoldsTheGoodputOfAnyPopulation(t *testing.T) {
+	for _, sourceCount := range []int{1, 200, 2000, 6000} {
+		for factor, minShare := range map[float64]float64{2: 0.85, 10: 0.6} {
+			t.Run(fmt.Sprintf("%d sources at %g times", sourceCount, factor), func(t *testing.T) {
+				const duration = 8 * time.Second
+				m := newModel(sourceCount)
+				if m.offer(0.8, time.Second); m.heldCount > 0 || m.scheduler.TakeLoad(m.now) != nil {
+					t.Errorf("held_count=%d below the capacity, expected no level", m.heldCount)
+				}
+				m.offer(factor, duration)
+				share := float64(m.servedCount) / duration.Seconds() / taskCapacity
+				if t.Logf("goodput_share=%.2f", share); share < minShare {
+					t.Errorf("goodput_share=%.2f, expected at least %.2f", share, minShare)
+				}
+				recoveryBound := 2 * time.Second
+				if float64(sourceCount) > taskCapacity {
+					// These sources send too seldom to learn of the end, and wait for their level to expire.
+					recoveryBound = idleDuration + RefusalTimeout + Lifetime
+				}
+				m.offer(0.5, recoveryBound)
+				if m.offer(0.5, time.Second); 100*m.heldCount > m.servedCount {
+					t.Errorf("held_count=%d and served_count=%d from %s after the overload, expected under 1%%", m.heldCount, m.servedCount, recoveryBound)
+				}
+				if m.offer(0.5, 2*time.Second); m.scheduler.TakeLoad(m.now) != nil {
+					t.Errorf("load=%v long after the overload, expected none", m.scheduler.TakeLoad(m.now))
+				}
+			})
+		}
+	}
+}
+
+func TestSchedulerBoundsTheMemoryOfOneSource(t *testing.T) {
+	scheduler := NewScheduler(Config{Node: "server", MinTurnLength: 1, AfterInput: func(func(clock.Instant)) {}})
+	refusedCounts := map[uint64]int{}
+	submit := func(key uint64) {
+		scheduler.Submit(0, Task{Key: key, Size: 1 << 20, Timeout: time.Second, Run: func(_ clock.Instant, refusal error) {
+			if refusal != nil {
+				refusedCounts[key]++
+			}
+		}})
+	}
+	for range 100 {
+		submit(1)
+	}
+	if submit(2); refusedCounts[1] < 100-1-maxQueueSize>>21 || refusedCounts[2] > 0 {
+		t.Errorf("refused_counts=%v, expected that the first source holds half of limit=%d and the second is queued", refusedCounts, maxQueueSize)
+	}
+}
+
+func TestLimitBoundsWhatAPeerClaims(t *testing.T) {
+	var limit Limit
+	now := clock.Instant(time.Hour)
+	limit.Update(now, &wirev1.Load{DelayUs: 1 << 31, IntervalUs: 1 << 31, Node: strings.Repeat("é", 1<<16)}, rand.New(rand.NewPCG(1, 1)))
+	limit.Take(now)
+	if delay, allowedAt := limit.Delay(now), limit.NextAllowedAt(now); delay != MaxDelay || allowedAt != now.Add(Lifetime) || len(limit.NewRefusal().Error()) > 2*maxNodeLength {
+		t.Errorf("delay=%s wait=%s, expected %s and %s, and a short refusal", delay, allowedAt.Sub(now), MaxDelay, Lifetime)
+	}
+	if expiredAt := now.Add(Lifetime); limit.IsActive(expiredAt) || limit.Delay(expiredAt) != 0 {
+		t.Errorf("the level holds beyond lifetime=%s", Lifetime)
+	}
+}
