@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	dialmachine "github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -68,7 +69,7 @@ func (w *world) addDevice(service string, routerIDs ...int) *device {
 func (d *device) startMachine(now clock.Instant) {
 	d.machine = dialmachine.NewMachine(dialmachine.Config{
 		Credentials: d.credentials, Routers: d.routerNames, Clock: d, Timers: d.timers, Random: d.newRandom(), Logger: d.newLogger(),
-		IngressCheckInterval: d.ingressCheckInterval,
+		IngressCheckInterval: d.ingressCheckInterval, Endpoint: endpoint.Config{AfterInput: d.runAfterInput},
 	}, d)
 	d.listener = nil
 	d.listenerCount = 0

@@ -142,6 +142,7 @@ func (c *connection) sendClose() {
 }
 
 func (c *connection) submit(sent frame) {
+	c.owner.spendCPU(1)
 	switch {
 	case c.isClosed:
 	case c.owner.filter != nil:
@@ -214,10 +215,14 @@ func (c *connection) deliverFrames(clock.Instant) {
 			c.sendClose()
 		case received.kind == frameClose:
 			c.release(false)
-			owner.runStep(func(now clock.Instant) { c.handleClose(now, errReset) })
+			owner.runInput(func(now clock.Instant) { c.handleClose(now, errReset) })
 		default:
-			c.lastReceived = owner.readProcessClock()
-			owner.runStep(func(now clock.Instant) { c.handleFrame(now, received) })
+			owner.runInput(func(now clock.Instant) {
+				if owner.spendCPU(1); !c.isClosed {
+					c.lastReceived = now
+					c.handleFrame(now, received)
+				}
+			})
 		}
 	}
 }

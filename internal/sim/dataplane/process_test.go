@@ -38,6 +38,7 @@ type process struct {
 	// accept serves a connection that another process has opened.
 	accept      func(now clock.Instant, conn *connection)
 	wakeTimer   clock.Timer
+	cpu         processor
 	connections []*connection
 	// filter, if set, replaces the sending of each frame.
 	filter func(conn *connection, sent frame)
@@ -49,7 +50,7 @@ type process struct {
 
 func (w *world) addProcess(name string, region int, start func(now clock.Instant)) *process {
 	p := &process{world: w, name: name, region: region, start: start}
-	p.wakeTimer.Fire = func(clock.Instant) { p.runStep(func(clock.Instant) {}) }
+	p.wakeTimer.Fire = func(clock.Instant) { p.queueTimers() }
 	w.processes = append(w.processes, p)
 	return p
 }
@@ -65,12 +66,16 @@ func (p *process) newRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(p.random.Uint64(), p.random.Uint64()))
 }
 
-// runStep runs step, and then the timers that are due.
+// runStep runs step, and then the timers that are due, unless input is waiting.
 func (p *process) runStep(step func(now clock.Instant)) {
 	p.countEvent()
 	now := p.readProcessClock()
 	step(now)
-	p.advance(now)
+	if p.cpu.steps.IsEmpty() {
+		p.advance(now)
+	} else if p.router != nil {
+		p.router.node.Links.DeliverLocalFrames(now)
+	}
 	if deadline := p.timers.Deadline(); deadline != clock.Never {
 		p.events.Schedule(&p.wakeTimer, p.startedAt+deadline)
 	}
@@ -118,6 +123,8 @@ func (p *process) crash(state processState) {
 	}
 	p.trace("%s crashes: is_silent=%t", p.name, state == stateSilent)
 	p.state = state
+	p.events.Cancel(&p.cpu.timer)
+	p.cpu = processor{frameCost: p.cpu.frameCost}
 	p.events.Cancel(&p.wakeTimer)
 	for _, conn := range slices.Clone(p.connections) {
 		conn.release(state == stateExited)
@@ -137,6 +144,7 @@ func (p *process) resume() {
 	if p.state == statePaused {
 		p.trace("%s resumes", p.name)
 		p.state = stateRunning
+		p.scheduleProcessor()
 		p.events.Schedule(&p.wakeTimer, p.now.Add(p.drawDuration(0, time.Millisecond)))
 		p.retransmit()
 	}

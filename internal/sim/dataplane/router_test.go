@@ -54,7 +54,7 @@ func (r *router) startNode(now clock.Instant) {
 	r.dialedPeers = map[uint32]bool{}
 	r.node = node.New(now, node.Options{
 		Self: r.id, Incarnation: ids.Incarnation(r.random.Uint64() | 1), ClusterID: r.credentials.ClusterID, ExchangeKey: r.exchangeKey,
-		Address: r.name, Clock: r, State: r.disk, Random: r.newRandom(), Logger: r.newLogger(),
+		Name: r.name, AfterInput: r.runAfterInput, Address: r.name, Clock: r, State: r.disk, Random: r.newRandom(), Logger: r.newLogger(),
 		DisableTicketCache: r.isCacheOff, Observer: r.observeEvent, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
 	})
 	r.timers = &r.node.Timers

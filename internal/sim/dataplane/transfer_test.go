@@ -70,6 +70,8 @@ type streamEnd struct {
 	queuedSize, writtenSize, readSize int
 	// unread holds the writes that the other end has not read.
 	unread []write
+	// longestDelay is the longest time from a write of the other end to its read here.
+	longestDelay time.Duration
 	// isFinishing closes the stream after the queued data.
 	isFinishing, isWriteClosed, hasReadEOF bool
 	isPumpScheduled                        bool
@@ -134,6 +136,7 @@ func (t *transfer) finishDial(channel *dialmachine.Channel, err error) {
 }
 
 func (d *device) acceptStream(now clock.Instant, stream *endpoint.Stream) {
+	d.spendCPU(acceptFrameCount)
 	t := d.checkAcceptance(stream)
 	if t == nil || d.random.Float64() < d.rejectionRate {
 		d.counts["rejected streams"]++
@@ -255,7 +258,8 @@ func (e *streamEnd) checkRead(data []byte, err error) {
 	for _, sender := range senders {
 		isComplete = isComplete || sender.isWriteClosed && sender.writtenSize == e.readSize
 		for len(sender.unread) > 0 && sender.unread[0].endOffset <= e.readSize {
-			w.longestDelay = max(w.longestDelay, w.now.Sub(sender.unread[0].writtenAt))
+			e.longestDelay = max(e.longestDelay, w.now.Sub(sender.unread[0].writtenAt))
+			w.longestDelay = max(w.longestDelay, e.longestDelay)
 			sender.unread = sender.unread[1:]
 		}
 	}

@@ -1,0 +1,80 @@
+package dataplane
+
+import (
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+)
+
+// acceptFrameCount is what a host's application spends on a new stream, in frames.
+const acceptFrameCount = 20
+
+// processor is the one CPU of a process. Steps wait for it in their order of arrival, as in unbounded socket buffers.
+type processor struct {
+	// frameCost is the time to receive or to send one frame. With 0 every step runs at once.
+	frameCost time.Duration
+	// frameCount counts the frames, whatever they cost.
+	frameCount int
+	busyUntil  clock.Instant
+	steps      fifo.Queue[func()]
+	timer      clock.Timer
+	// hasQueuedTimers says that steps holds the one that fires the process's timers.
+	hasQueuedTimers bool
+}
+
+// spendCPU keeps the processor busy for frameCount frames.
+func (p *process) spendCPU(frameCount int) {
+	p.cpu.frameCount += frameCount
+	p.cpu.busyUntil = max(p.cpu.busyUntil, p.now).Add(time.Duration(frameCount) * p.cpu.frameCost)
+}
+
+// runInput runs step after the input that is waiting.
+func (p *process) runInput(step func(now clock.Instant)) {
+	p.queueStep(func() { p.runStep(step) })
+}
+
+// runAfterInput implements overload.AfterInput.
+func (p *process) runAfterInput(step func(now clock.Instant)) {
+	if p.cpu.frameCost == 0 {
+		p.runAfter(0, step)
+	} else {
+		p.runInput(step)
+	}
+}
+
+// queueTimers fires the timers that are due now, after the input that is waiting.
+func (p *process) queueTimers() {
+	if dueBy := p.readProcessClock(); !p.cpu.hasQueuedTimers {
+		p.cpu.hasQueuedTimers = true
+		p.queueStep(func() {
+			p.cpu.hasQueuedTimers = false
+			p.runStep(func(now clock.Instant) {
+				for p.timers.Deadline() <= dueBy {
+					p.timers.FireNext(now)
+				}
+			})
+		})
+	}
+}
+
+func (p *process) queueStep(run func()) {
+	if p.cpu.frameCost == 0 {
+		run()
+		return
+	}
+	p.cpu.steps.Push(run)
+	p.cpu.timer.Fire = func(clock.Instant) {
+		for p.state == stateRunning && !p.cpu.steps.IsEmpty() && p.cpu.busyUntil <= p.now {
+			p.cpu.steps.Pop()()
+		}
+		p.scheduleProcessor()
+	}
+	p.scheduleProcessor()
+}
+
+func (p *process) scheduleProcessor() {
+	if p.state == stateRunning && !p.cpu.steps.IsEmpty() {
+		p.events.Schedule(&p.cpu.timer, max(p.cpu.busyUntil, p.now))
+	}
+}
