@@ -52,3 +52,21 @@ The noise exceeds any difference. That benchmark sends no device reports; [prese
 
 Backpressure was considered for the backlog after an outage. Delaying replies bounds nothing, because 4,000 routers may each have 4,096 entries in
 flight, and refusing a report starts a new epoch. The queue holds about a million circuits, and counts the rest.
+
+## Full disks, stops and deletions
+
+| Fault | Cause | Now |
+|---|---|---|
+| A full disk erased synced events | After a failed write the open segment was created again, which truncated it. After a failed seal it was deleted. | The store remembers the end of the last whole chunk and writes there again. A failed seal changes nothing. New events wait in the queue, which counts what it drops. |
+| A nearly full disk shrank the log to 16 MiB | Deletion aimed at 512 MiB free | The log keeps its size, and only rotates |
+| A gap that a full disk cannot record | | The next start records it |
+| SIGTERM lost a tenth of a router's recent events | It just closed | It disconnects its devices, so that they move at once, then waits up to 3 s for the owner, and saves the rest in `router-state` |
+| A router's crash left no trace | | Its next start says so, and its owner counts the circuits that got no end |
+| A deleted device was `#2` | Reports have IDs | The controller keeps deleted names for 30 days |
+
+My first marker of an unclean stop was a file that a start creates and a clean stop removes. The seeded test found that a start which cannot create files then loses events silently.
+It is now the other way round, so the unsafe state needs no space. A second, permanent file keeps v0.3.0's directories from reading as a crash.
+
+Routers could have sent names with each record instead. That costs every record two strings for a rare case, and they don't know the host's name.
+
+Destinations stay out of the access log. Sealing them to controllers would need a key and a field in every open, while the host and the gateway already know them and have logs.

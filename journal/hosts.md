@@ -56,3 +56,29 @@ An option that applied to every service wherever it stood would put a PROXY head
 
 `HTTPS_PROXY` was ignored before. Obeying it alone would have cut off every machine that has the variable set and a router on its own LAN.
 The proxy goes first, and a direct connection follows after its failure or 300 ms.
+
+## EOF needs proof
+
+Linux reports a socket's error to one call, and later reads return 0. The pipe checked whether a write had taken `ECONNRESET`, and missed `ETIMEDOUT` and the ICMP errors.
+The list is now of what is safe: no write error, a deadline, or `EPIPE`, which Linux sets for a reset that follows FIN.
+
+## A forwarding host that is cut off from its subnet
+
+Half of the connects took 5 s, for ever, because a subnet has no health check.
+
+| Option | Verdict |
+|---|---|
+| Withdraw the service after timeouts | One user who tries a printer that is off would take the site down. |
+| The client remembers slow hosts | Every client pays 5 s again. |
+| **After two timeouts, reject at 250 ms with a retry delay, and go on connecting** (kept) | The client moves to the other host, or comes back if there is none. A late success ends the state, at the price of one connection that the server sees reset. |
+
+With two hosts, one behind a rule that drops its packets, 40 connects to different addresses took 15.2 s: two took 5 s, and none failed.
+
+## UDP
+
+A flow has no end, so a host's flows now share one table that evicts, with half of the file descriptors. With a limit of 1,024, all of 3,000 `dig` lookups were answered.
+
+A closed port aborts the flow. A flag inside the flow would have kept its circuit, but the SDK would have needed a read error that ends nothing.
+The client then waits 100 ms before it dials again and queues meanwhile, so a sender to a dead server costs ten circuits a second, and a server that returns loses nothing to the pause.
+
+Comparing `dig` directly and through `proxy` needs one more thing on a wildcard listener: the reply must leave from the address that was dialed.
