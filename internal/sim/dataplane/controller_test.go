@@ -35,6 +35,8 @@ type controller struct {
 	isRemoved      bool
 	// isLagging says that it votes, and applies nothing.
 	isLagging bool
+	// The lease has been renewed without a gap from currentSince to renewedAt.
+	currentSince, renewedAt clock.Instant
 
 	gateway *gateway.Gateway
 	// accepted holds the connections that gateway serves.
@@ -64,6 +66,10 @@ func (c *controller) applyEntry() {
 }
 
 func (c *controller) renewLease() {
+	if c.now.Sub(c.renewedAt) > time.Second {
+		c.currentSince = c.now
+	}
+	c.renewedAt = c.now
 	c.lease.Store(lease.Record{Ready: true, Renewed: true, RenewedAt: c.now, TimeOrigin: clusterStart})
 }
 

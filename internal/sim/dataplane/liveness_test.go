@@ -49,6 +49,7 @@ func (w *world) checkStreamEnd(ended *streamEnd) {
 		return
 	}
 	w.counts["reset streams"]++
+	w.checkIntactStream(ended)
 	isChosen := ended == ended.client || len(ended.hosts) == 1 && ended.dialedAt != 0 && ended.dialError == nil
 	// The last acknowledgment can always be lost. The host has then read and written everything.
 	lacksOnlyAcknowledgment := ended.hasReadEOF && ended.client.endedAt != 0 && ended.client.err == nil

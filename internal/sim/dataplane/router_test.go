@@ -92,6 +92,7 @@ func (r *router) maintainControl(c *controller, backoff *liveness.Backoff) {
 		conn.handleFrame = func(now clock.Instant, received frame) {
 			message := new(wirev1.ControllerMessage)
 			check(message.UnmarshalVT(received.payload))
+			r.observeControllerMessage(message)
 			if err := r.node.Pool.Receive(now, session, message); err != nil {
 				r.trace("%s refuses %s: %v", r.name, c.name, err)
 				conn.Close()

@@ -25,6 +25,10 @@ const (
 	invariantExpiry invariant = "expiry"
 	// invariantRevocation: a revocation takes effect in 2 s, or 10 s after a router at either end reaches an informed controller.
 	invariantRevocation invariant = "revocation"
+	// invariantKnowledge: a controller that is stale, restarted or half connected removes nothing.
+	invariantKnowledge invariant = "knowledge"
+	// invariantDenial: no allow overrides a newer denial that the router knows.
+	invariantDenial invariant = "denial"
 	// invariantOwnership: an ingress obeys one owner, at the current epoch.
 	invariantOwnership invariant = "ownership"
 	// invariantDelivery: early data reaches at most one host once, and no byte is lost, repeated or reordered.
@@ -95,12 +99,13 @@ type routerRecords struct {
 	// interruptedAt holds each time at which a controller stopped being reachable.
 	interruptedAt map[*controller][]clock.Instant
 	load          loadRecord
+	knowledge     knowledgeRecords
 }
 
 func newRouterRecords() routerRecords {
 	return routerRecords{
 		circuits: map[uint64]*circuitRecord{}, accesses: map[accessKey]*circuitRecord{}, opened: map[ids.Circuit]bool{},
-		reachableSince: map[*controller]clock.Instant{}, interruptedAt: map[*controller][]clock.Instant{},
+		reachableSince: map[*controller]clock.Instant{}, interruptedAt: map[*controller][]clock.Instant{}, knowledge: newKnowledgeRecords(),
 	}
 }
 
@@ -112,6 +117,7 @@ func (w *world) observeMessage(conn *connection, message protocol.Message) {
 			conn.owner.device.handshakeKey = bind.HandshakeKey
 		}
 	case *wirev1.RouterMessage:
+		conn.owner.router.observeRequest(message)
 		if report := message.GetCircuits(); report != nil {
 			conn.owner.router.checkOwner(ids.Controller(conn.peer.owner.controller.credentials.ID), ids.Epoch(report.Epoch))
 		}
@@ -146,6 +152,7 @@ func (w *world) observeFrame(conn *connection, sent *frame) {
 	if known, isOpen := r.records.circuits[header.Sequence]; isOpen && known == nil && seen.ingress == r {
 		r.records.circuits[header.Sequence] = new(seen)
 		r.checkRevocations(&seen, "opens a circuit")
+		r.checkKnownDenials(&seen, "opens a circuit")
 	}
 	if conn.peer.owner.device != nil {
 		seen.egress = r
@@ -172,6 +179,7 @@ func (r *router) checkEgressFrame(header *protocol.Header, seen circuitRecord) {
 	if header.Kind == protocol.KindOpen && !r.records.opened[header.Circuit()] {
 		r.records.opened[header.Circuit()] = true
 		r.checkExpiry(access.listPermissions(), r.name+" opens a circuit")
+		r.checkKnownDenials(access, "passes an open")
 	}
 }
 
@@ -316,6 +324,7 @@ func (d *device) checkDialOutcome(t *transfer) {
 	}
 	d.counts["failed dials"]++
 	d.checkFailedDial(t)
+	d.checkKnowledge(t)
 	if d.mustDialSucceed(t) {
 		d.fail(invariantContinuity, "the dial of stream %d failed after %s: %v", t.number, d.now.Sub(t.startedAt), t.dialError)
 	}

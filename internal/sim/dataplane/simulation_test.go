@@ -127,12 +127,12 @@ func (w *world) addDevices() {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
+func runSeed(t *testing.T, kinds []runKind, seed uint64, isTraced bool) *world {
 	w := newWorld(t, seed)
 	if isTraced {
 		w.enableTrace()
 	}
-	kind := runKinds[seed%uint64(len(runKinds))]
+	kind := kinds[seed%uint64(len(kinds))]
 	period := drawItem(w, kind.periods...)
 	w.limit = drawItem(w, kind.limits...)
 	w.isCacheOff = w.random.IntN(4) == 0
@@ -163,7 +163,7 @@ func runSeed(t *testing.T, seed uint64, isTraced bool) *world {
 	w.runFor(period)
 	w.isWorkloadOver = true
 	w.checkAfterFaults()
-	if seed/uint64(len(runKinds))%8 == 0 {
+	if seed/uint64(len(kinds))%8 == 0 {
 		w.checkAccesses()
 	}
 	return w
@@ -205,8 +205,16 @@ func readSetting(t *testing.T, name string, fallback uint64) (value uint64, isSe
 }
 
 func TestSimulation(t *testing.T) {
+	runSeeds(t, runKinds, defaultSeedCount,
+		"successful dials", "failed dials", "completed streams", "reset streams", "surviving streams", "rejected streams", "path switches",
+		"takeovers", "obeyed commands", "revocations", "removed controllers", "crashes", "tampered frames", "forged opens",
+	)
+}
+
+// runSeeds also requires that a run of at least usualSeedCount seeds has had each of requiredCounts.
+func runSeeds(t *testing.T, kinds []runKind, usualSeedCount uint64, requiredCounts ...string) {
 	firstSeed, _ := readSetting(t, "HOLDFAST_FIRST_SEED", 0)
-	seedCount := uint64(defaultSeedCount)
+	seedCount := usualSeedCount
 	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		seedCount = raceSeedCount
 	}
@@ -218,9 +226,10 @@ func TestSimulation(t *testing.T) {
 	}
 	totals := map[string]int{}
 	for seed := firstSeed; seed < firstSeed+seedCount && totals["failed seeds"] < maxFailureCount; seed++ {
-		finished := runSeed(t, seed, isTraced)
+		finished := runSeed(t, kinds, seed, isTraced)
 		if finished.failure != nil {
 			totals["failed seeds"]++
+			totals["violations of "+string(finished.violated)]++
 			t.Errorf("HOLDFAST_SEED=%d: %v", seed, finished.failure)
 		}
 		totals["seeds"]++
@@ -232,11 +241,8 @@ func TestSimulation(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%s: %d", name, totals[name])
 	}
-	for _, name := range []string{
-		"successful dials", "failed dials", "completed streams", "reset streams", "surviving streams", "rejected streams", "path switches",
-		"takeovers", "obeyed commands", "revocations", "removed controllers", "crashes", "tampered frames", "forged opens",
-	} {
-		if totals[name] == 0 && seedCount >= defaultSeedCount {
+	for _, name := range requiredCounts {
+		if totals[name] == 0 && seedCount >= usualSeedCount {
 			t.Errorf("%d seeds had no %s", seedCount, name)
 		}
 	}
@@ -246,7 +252,7 @@ func TestSeedReproducesRun(t *testing.T) {
 	firstSeed, _ := readSetting(t, "HOLDFAST_FIRST_SEED", 0)
 	seedCount, _ := readSetting(t, "HOLDFAST_SEEDS", uint64(len(runKinds)))
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		first, second := runSeed(t, seed, false), runSeed(t, seed, false)
+		first, second := runSeed(t, runKinds, seed, false), runSeed(t, runKinds, seed, false)
 		if first.eventCount != second.eventCount || !maps.Equal(first.counts, second.counts) || first.random.Uint64() != second.random.Uint64() {
 			t.Errorf("seed=%d: the first run took %d steps, and the second %d", seed, first.eventCount, second.eventCount)
 		}

@@ -52,6 +52,8 @@ type transfer struct {
 	dialedAt  clock.Instant
 	dialError error
 	channel   *dialmachine.Channel
+	// ingressChangeCount is the client's when the dial ended.
+	ingressChangeCount uint64
 	// hasLyingIngress says that a compromised ingress may have lied about not sending the open.
 	hasLyingIngress bool
 	// isAborted says that an application has given up the dial or the stream.
@@ -129,6 +131,7 @@ func (t *transfer) finishDial(channel *dialmachine.Channel, err error) {
 	t.dialedAt = d.now
 	t.dialError = err
 	t.channel = channel
+	t.ingressChangeCount = d.machine.Stats().IngressChanges
 	d.checkDialOutcome(t)
 	if err == nil {
 		t.client.start(channel.Stream(), t.requestSize, t.clientPeriod)

@@ -72,7 +72,9 @@ type world struct {
 	// is 0, that no stream may and how long a write may stay unread.
 	isHealthy, expectsDials bool
 	stallBound              time.Duration
-	isWorkloadOver          bool
+	// isDataPlaneIntact says that no router, client or link between them fails.
+	isDataPlaneIntact bool
+	isWorkloadOver    bool
 
 	// violated and failure describe the first failed check.
 	violated invariant
