@@ -53,7 +53,7 @@ func restrictNetwork(network string, accept acceptFunc) acceptFunc {
 
 // listen calls accept and onFinish with the lock held.
 func (c *Client) listen(ctx context.Context, service string, settings listenOptions, accept acceptFunc, onFinish func()) (*device.Listener, error) {
-	request := device.ListenOptions{Service: service, Instance: settings.instance, RouterCount: settings.routerCount, Accept: accept, OnFinish: onFinish}
+	request := device.ListenOptions{Service: service, Instance: settings.instance, RouterCount: settings.routerCount, IsUnhealthy: settings.isUnhealthy, Accept: accept, OnFinish: onFinish}
 	var listener *device.Listener
 	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
 		return machine.Listen(now, request, func(started *device.Listener, err error) {
@@ -84,6 +84,12 @@ func (l *Listener) Close() error {
 		l.listener.Close(now)
 	})
 	return nil
+}
+
+// SetHealthy says whether the application can serve. An unhealthy listener refuses new connections, and dials
+// prefer any other. Unlike a new Listen, its return needs no controller.
+func (l *Listener) SetHealthy(isHealthy bool) {
+	l.client.Run(func(now clock.Instant, _ *device.Machine) { l.listener.SetHealthy(now, isHealthy) })
 }
 
 // Addr returns the service name.

@@ -82,6 +82,7 @@ func WithMemoryLimit(limit int64) Option {
 }
 
 type listenOptions struct {
+	isUnhealthy      bool
 	instance         string
 	routerCount      int
 	acceptsDatagrams bool
@@ -119,4 +120,9 @@ func WithDatagrams() ListenOption {
 // so that a relay can first connect to its target.
 func WithManualAccept() ListenOption {
 	return func(o *listenOptions) { o.isManual = true }
+}
+
+// WithHealth sets what Listener.SetHealthy does, from the first bind on. The default is true.
+func WithHealth(isHealthy bool) ListenOption {
+	return func(options *listenOptions) { options.isUnhealthy = !isHealthy }
 }

@@ -215,8 +215,8 @@ func newHostedServices(overlay *sdk.Client, backends []relay.Options, instance s
 		case index >= 0:
 			services[index].Streams = backend
 		default:
-			listen := func(ctx context.Context) (tunnel.Listener, error) {
-				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams())
+			listen := func(ctx context.Context, isHealthy bool) (tunnel.Listener, error) {
+				bound, err := overlay.Listen(ctx, options.Service, sdk.WithInstance(instance), sdk.WithManualAccept(), sdk.WithDatagrams(), sdk.WithHealth(isHealthy))
 				if err != nil {
 					return nil, err
 				}

@@ -80,8 +80,10 @@ type Listener struct {
 	lastRequestID uint64
 	// headerBuffer is reused for each frame.
 	headerBuffer []byte
-	isDraining   bool
-	isClosed     bool
+	// refusal is nil, or the answer to every new stream.
+	refusal    error
+	isDraining bool
+	isClosed   bool
 }
 
 type endedStream struct {
@@ -146,6 +148,17 @@ func (l *Listener) StreamCount() int { return l.openCount }
 // CountLingering returns the streams for which IsLingering is true.
 func (l *Listener) CountLingering() int { return l.lingeringCount }
 
+// SetRefusal refuses new streams with cause, or accepts them again if that is nil.
+func (l *Listener) SetRefusal(cause error) { l.refusal = cause }
+
+// NewHealthRefusal returns the argument of SetRefusal for the health of a listener's target.
+func NewHealthRefusal(service string, isHealthy bool) error {
+	if isHealthy {
+		return nil
+	}
+	return apierror.New(apierror.Rejected, "the target of service=%q fails its health check", service)
+}
+
 // Drain refuses new streams. The others go on, and can resume.
 func (l *Listener) Drain(now clock.Instant) {
 	if l.isDraining {
@@ -185,6 +198,9 @@ func (l *Listener) checkCapacity(payer *account, caller *secure.Caller) error {
 	e := l.endpoint
 	if l.isDraining {
 		return apierror.New(apierror.Rejected, "the listener of service=%q is closed", l.config.Service)
+	}
+	if l.refusal != nil {
+		return l.refusal
 	}
 	if !isWithinShare(payer.streamCount, e.config.StreamLimit, e.usage.streamCount, maxStreamCount) {
 		return apierror.New(apierror.Overloaded, "identity=%q has too many streams at this host: count=%d limit=%d",

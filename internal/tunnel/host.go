@@ -20,19 +20,21 @@ const rebindInterval = 2 * time.Second
 type Listener interface {
 	// Accept returns a connection that is not yet confirmed.
 	Accept() (relay.Conn, error)
+	// SetHealthy says whether the target works. An unhealthy listener gets no new connection.
+	SetHealthy(isHealthy bool)
 	Close() error
 }
 
 // HostedService is one service of a Host.
 type HostedService struct {
 	Name string
-	// Listen binds the service.
-	Listen func(ctx context.Context) (Listener, error)
+	// Listen binds the service, whose target is healthy or not.
+	Listen func(ctx context.Context, isHealthy bool) (Listener, error)
 	// Streams serves TCP and decides the service's health. Datagrams serves UDP. They may be equal.
 	Streams, Datagrams *relay.Backend
 }
 
-// Host binds each service while it is healthy, and serves its connections.
+// Host binds each service, and serves its connections while it is healthy.
 //
 // When ctx ends, Host withdraws the services, ends their UDP flows, and lets open streams
 // finish for up to drainTimeout. A service that cannot be bound is retried while another
@@ -72,45 +74,63 @@ type host struct {
 	result error
 }
 
-// supervise keeps service bound while it is healthy, until ctx ends.
-func (h *host) supervise(ctx context.Context, index int, service HostedService, logger *slog.Logger) {
-	withdraw := func() {}
-	service.Streams.WatchHealth(ctx, func(err error) {
-		withdraw()
-		if err != nil {
-			logger.Warn("the service is withdrawn until its target passes a health check", "error", err)
-			return
-		}
-		bindContext, cancel := context.WithCancel(ctx)
-		var binder sync.WaitGroup
-		binder.Go(func() { h.bindUntilCanceled(ctx, bindContext, index, service, logger) })
-		withdraw = func() {
-			cancel()
-			binder.Wait()
-		}
-	})
-	withdraw()
+// healthFlag passes a target's health to the service's present listener.
+type healthFlag struct {
+	logger *slog.Logger
+	// mutex guards listener, which may be nil, and the changes of isHealthy.
+	mutex     sync.Mutex
+	listener  Listener
+	isHealthy atomic.Bool
 }
 
-func (h *host) bindUntilCanceled(ctx, bindContext context.Context, index int, service HostedService, logger *slog.Logger) {
+// update calls change under the mutex, and then informs the listener.
+func (f *healthFlag) update(change func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change()
+	if f.listener == nil {
+		return
+	}
+	if f.listener.SetHealthy(f.isHealthy.Load()); f.isHealthy.Load() {
+		f.logger.Info("hosting")
+	}
+}
+
+// supervise keeps service bound, and its listener informed of its health, until ctx ends.
+func (h *host) supervise(ctx context.Context, index int, service HostedService, logger *slog.Logger) {
+	health := healthFlag{logger: logger}
+	var binder sync.WaitGroup
+	defer binder.Wait()
+	startBinder := sync.OnceFunc(func() { binder.Go(func() { h.bindUntilCanceled(ctx, &health, index, service, logger) }) })
+	service.Streams.WatchHealth(ctx, func(err error) {
+		if err != nil {
+			logger.Warn("the service is withdrawn until its target passes a health check", "error", err)
+		}
+		health.update(func() { health.isHealthy.Store(err == nil) })
+		startBinder()
+	})
+}
+
+func (h *host) bindUntilCanceled(ctx context.Context, health *healthFlag, index int, service HostedService, logger *slog.Logger) {
 	for {
-		listener, err := service.Listen(bindContext)
+		listener, err := service.Listen(ctx, health.isHealthy.Load())
 		if err == nil {
 			h.setFailure(index, nil)
-			logger.Info("hosting")
-			stopClosing := context.AfterFunc(bindContext, func() { listener.Close() })
+			health.update(func() { health.listener = listener })
+			stopClosing := context.AfterFunc(ctx, func() { listener.Close() })
 			err = h.acceptConnections(ctx, listener, service, logger)
 			stopClosing()
+			health.update(func() { health.listener = nil })
 			listener.Close()
 		}
-		if bindContext.Err() != nil {
+		if ctx.Err() != nil {
 			return
 		}
 		if h.setFailure(index, err) {
 			logger.Error("the service is not hosted", "error", err)
 		}
 		select {
-		case <-bindContext.Done():
+		case <-ctx.Done():
 			return
 		case <-time.After(rebindInterval):
 		}

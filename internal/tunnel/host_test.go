@@ -22,7 +22,11 @@ type fakeListener struct {
 	net.Listener
 	closed       context.Context
 	notifyClosed context.CancelFunc
+	// health receives each SetHealthy.
+	health chan bool
 }
+
+func (l fakeListener) SetHealthy(isHealthy bool) { l.health <- isHealthy }
 
 func (l fakeListener) Accept() (relay.Conn, error) {
 	conn, err := l.Listener.Accept()
@@ -51,8 +55,8 @@ func (fakeConn) Done() <-chan struct{}    { return nil }
 func newEchoService(t *testing.T, options relay.Options) (HostedService, <-chan fakeListener) {
 	options.Target = startEchoServer(t).Addr().String()
 	listeners := make(chan fakeListener, 2)
-	return HostedService{Streams: mustSucceed(relay.NewBackend(options)), Listen: func(context.Context) (Listener, error) {
-		listener := fakeListener{Listener: mustSucceed(net.Listen("tcp", "127.0.0.1:0"))}
+	return HostedService{Streams: mustSucceed(relay.NewBackend(options)), Listen: func(context.Context, bool) (Listener, error) {
+		listener := fakeListener{Listener: mustSucceed(net.Listen("tcp", "127.0.0.1:0")), health: make(chan bool, 16)}
 		listener.closed, listener.notifyClosed = context.WithCancel(context.Background())
 		listeners <- listener
 		return listener, nil
@@ -80,13 +84,14 @@ func TestHostWithdrawsUnhealthyTargetAndKeepsOpenConnections(t *testing.T) {
 	conn := dialAddress(t, listener.Addr())
 	requireEcho(t, conn)
 	isUnhealthy.Store(true)
-	<-listener.closed.Done()
-	requireEcho(t, conn)
-	if len(listeners) != 0 {
-		t.Fatal("Host bound the service while the target was unhealthy")
+	for <-listener.health {
 	}
+	requireEcho(t, conn)
 	isUnhealthy.Store(false)
-	requireEcho(t, dialAddress(t, (<-listeners).Addr()))
+	if !<-listener.health || len(listeners) != 0 || listener.closed.Err() != nil {
+		t.Fatal("Host did not return the same listener to health")
+	}
+	requireEcho(t, dialAddress(t, listener.Addr()))
 }
 
 func TestHostDrainsUntilLastConnectionEnds(t *testing.T) {
@@ -126,7 +131,7 @@ func TestHostResetsConnectionsAfterDrainTimeout(t *testing.T) {
 func TestHostFailsOnlyWhenNoServiceCanBeBound(t *testing.T) {
 	working, listeners := newEchoService(t, relay.Options{})
 	attempts := make(chan struct{}, 16)
-	denied := HostedService{Streams: working.Streams, Listen: func(context.Context) (Listener, error) {
+	denied := HostedService{Streams: working.Streams, Listen: func(context.Context, bool) (Listener, error) {
 		attempts <- struct{}{}
 		return nil, apierror.PermissionDenied
 	}}

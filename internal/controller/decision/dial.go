@@ -20,6 +20,7 @@ func (a *Authority) newConfirmation(state *State, identity *store.Identity, view
 		SessionExpiryMs:    sessionExpiryMs,
 		ExpiryMs:           state.ServeDeadlineMs(),
 		ServiceIds:         view.ServiceIDs[:min(len(view.ServiceIDs), maxConfirmedServices)],
+		IsComplete:         len(view.ServiceIDs) <= maxConfirmedServices,
 		RequiresSession:    identity.Staff != nil,
 		AttributeStatement: a.signAttributes(state, identity.ID),
 	}
@@ -75,14 +76,19 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 		if err != nil {
 			return nil, 0, err
 		}
-		reply.Grant = token.Encode(token.SignGrantStatement(key, a.clusterID, &wirev1.Grant{
-			IdentityId: uint32(identity.ID),
-			PublicKey:  request.Device.PublicKey,
-			ServiceId:  uint32(access.Service),
-			ExpiryMs:   min(session.expiryMs(), state.ServeDeadlineMs()),
-		}))
+		reply.Grant = a.signGrants(state, key, request.Device, []uint32{uint32(access.Service)}, session.expiryMs())[0]
 	}
 	return reply, access.Service, nil
+}
+
+// signGrants returns the encoded grants that together list serviceIDs, which is ascending.
+func (a *Authority) signGrants(state *State, key token.SigningKey, device *wirev1.Device, serviceIDs []uint32, sessionExpiryMs int64) (grants [][]byte) {
+	for len(serviceIDs) > 0 {
+		grant := &wirev1.Grant{IdentityId: device.IdentityId, PublicKey: device.PublicKey, ExpiryMs: min(sessionExpiryMs, state.ServeDeadlineMs())}
+		serviceIDs = token.FillGrant(grant, serviceIDs)
+		grants = append(grants, token.Encode(token.SignGrantStatement(key, a.clusterID, grant)))
+	}
+	return grants
 }
 
 // isListed reports whether a verified token lists service. It parses the token only if the

@@ -78,6 +78,7 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 		Binding:          uint64(listener.Binding),
 		HandshakeKey:     []byte(listener.HandshakeKey),
 		ExpiryMs:         deadlineMs,
+		CurrentAtMs:      max(0, deadlineMs-state.Limits().ServeLimit().Milliseconds()),
 		Index:            state.Snapshot.Index(),
 		DestinationsHash: token.HashDestinations(service.Addresses, service.Ports),
 	})

@@ -36,6 +36,13 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if err != nil {
 		return nil, err
 	}
+	if serviceIDs := reply.Confirmation.ServiceIds; len(serviceIDs) > token.MaxListedServices {
+		key, err := a.selectSigningKey(state.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		reply.Grants = a.signGrants(state, key, request.Device, serviceIDs[token.MaxListedServices:], reply.Confirmation.SessionExpiryMs)
+	}
 	if request.WithView {
 		if view := state.readView(&identity, nil); len(view.View) <= maxLoginViewSize {
 			reply.View = view

@@ -1,6 +1,11 @@
 package gateway
 
 import (
+	"slices"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -62,12 +67,17 @@ func (g *Gateway) acceptBlocks(offered *wirev1.BlockList) (*wirev1.BlockList, er
 		return nil, err
 	}
 	reply := &wirev1.BlockList{}
+	var settled store.Revocations
 	for _, relayed := range offered.Blocks {
 		block := &apiv1.PendingBlock{}
 		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.blocks.AcceptBlock(block) {
 			reply.Blocks = append(reply.Blocks, relayed)
+		} else {
+			settled.Disabled = append(settled.Disabled, ids.Identity(relayed.IdentityId))
 		}
 	}
-	reply.Index = g.store.Current().Index()
+	snapshot := g.store.Current()
+	reply.Index = snapshot.Index()
+	reply.Denials = slices.DeleteFunc(decision.ListDenials(snapshot, settled), func(denial *wirev1.Denial) bool { return denial.ValidKeyPrefix != 0 })
 	return reply, nil
 }

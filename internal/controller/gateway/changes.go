@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -119,6 +120,7 @@ func (g *Gateway) buildChanges(snapshot *store.Snapshot, cursor changeCursor) (*
 	changes.Identities = convertIDs(revocations.Identities)
 	changes.Services = convertIDs(revocations.Services)
 	changes.Routers = convertIDs(revocations.Routers)
+	changes.Denials = decision.ListDenials(snapshot, revocations)
 	return changes, next
 }
 
@@ -126,6 +128,11 @@ func mergeChanges(entries []loggedChanges) *wirev1.Changes {
 	merged, presence := &wirev1.Changes{}, map[uint32]*wirev1.ServiceChange{}
 	for _, entry := range entries {
 		for _, change := range entry.changes.Presence {
+			if earlier := presence[change.ServiceId].GetLostTerminators(); len(earlier) > 0 {
+				// The entries are shared by all connections.
+				change = change.CloneVT()
+				change.LostTerminators = slices.Compact(slices.Sorted(slices.Values(append(change.LostTerminators, earlier...))))
+			}
 			presence[change.ServiceId] = change
 		}
 		merged.LostRouters = append(merged.LostRouters, entry.changes.LostRouters...)

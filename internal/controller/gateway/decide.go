@@ -13,6 +13,7 @@ import (
 // These bound the entries of one request, and so one turn of a worker.
 const (
 	maxTicketCount  = 256
+	maxHeldCount    = 16_384
 	maxRouteCount   = 256
 	maxSessionCount = 4096
 	maxAccessCount  = 4096
@@ -96,7 +97,7 @@ func (c *Connection) decideRenewal(state *decision.State, renew *wirev1.RenewReq
 func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
 	g := c.gateway
 	reply, service, err := g.authority.AuthorizeDial(state, c.id, dial)
-	if err != nil {
+	if err := cmp.Or(checkBatchLength("held", len(dial.Held), maxHeldCount), err); err != nil {
 		return nil, err
 	}
 	batch := g.network.NewTicketBatch(state, g.authority, c.id)
@@ -104,7 +105,8 @@ func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 	if err != nil {
 		return nil, err
 	}
-	if err := batch.CheckOffer(&offer); err != nil {
+	reply.Verdicts = batch.JudgeHeld(dial.Held)
+	if err := batch.CheckOffer(&offer); err != nil && !offer.LeavesHeldListener(dial.Held, reply.Verdicts) {
 		if g.network.IsWarmingUp() {
 			return nil, state.NewError(apierror.NotReady, "routers are still connecting: %v", err)
 		}
@@ -116,12 +118,14 @@ func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 }
 
 func (c *Connection) issueTickets(state *decision.State, request *wirev1.TicketRequest) (*wirev1.TicketReply, error) {
-	if err := cmp.Or(checkBatchLength("service_ids", len(request.ServiceIds), maxTicketCount), state.CheckLease(lease.Dial)); err != nil {
+	if err := cmp.Or(
+		checkBatchLength("service_ids", len(request.ServiceIds), maxTicketCount), checkBatchLength("held", len(request.Held), maxHeldCount), state.CheckLease(lease.Dial),
+	); err != nil {
 		return nil, err
 	}
 	g := c.gateway
 	batch := g.network.NewTicketBatch(state, g.authority, c.id)
-	reply := &wirev1.TicketReply{Index: state.Snapshot.Index()}
+	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held)}
 	for _, id := range request.ServiceIds {
 		if state.Snapshot.Service(ids.Service(id)) == nil {
 			continue
@@ -178,6 +182,7 @@ func (c *Connection) confirmSessions(state *decision.State, request *wirev1.Conf
 			g.auditDecision(state, operationConfirm, check.Device, c.peer.Name, "", err)
 			continue
 		}
+		confirmation.IsComplete = confirmation.IsComplete && len(confirmation.ServiceIds) <= remainingServiceCount
 		confirmation.ServiceIds = confirmation.ServiceIds[:min(len(confirmation.ServiceIds), remainingServiceCount)]
 		remainingServiceCount -= len(confirmation.ServiceIds)
 		reply.Sessions[i] = &wirev1.SessionVerdict{Confirmation: confirmation}

@@ -93,7 +93,9 @@ type Gateway struct {
 	recordsCompleteAt atomic.Pointer[recordVersions]
 	waitingRequests   *semaphore.Weighted
 	beacon            atomic.Pointer[wirev1.Beacon]
-	metrics           metrics
+	// heardDigest is Status.heard_digest as of the last tick.
+	heardDigest atomic.Uint64
+	metrics     metrics
 
 	// planMutex is a leaf. It serializes the builds of plan.
 	planMutex sync.Mutex

@@ -88,13 +88,17 @@ func (c *Connection) observeEpoch(epoch ids.Epoch) {
 // sweepProgress describes the last sweep.
 type sweepProgress struct {
 	state       decision.State
+	scope       decision.Scope
 	startedAt   clock.Instant
 	recordCount atomic.Int64
 }
 
 // SweepCircuits revokes the circuits that the changes since its last call no longer allow. Calls must not overlap.
 func (g *Gateway) SweepCircuits() {
-	scope, current, last := &decision.Scope{}, g.authority.ReadState(), &g.sweep
+	scope, current, last := &g.sweep.scope, g.authority.ReadState(), &g.sweep
+	if !scope.IsEmpty() {
+		*scope = decision.Scope{}
+	}
 	scope.AddChanges(&last.state, &current)
 	last.state = current
 	if scope.IsEmpty() && g.readClock().Sub(last.startedAt) < revokeInterval {

@@ -82,6 +82,7 @@ func (g *Gateway) RunTick(now clock.Instant) {
 	if g.authority.ReadState().Status.Ready && g.configStale.Load() {
 		g.configTrigger.signal()
 	}
+	g.heardDigest.Store(g.network.ComputeHeardDigest())
 	g.dropExpiredIngresses(now)
 	for _, conn := range g.listConnections() {
 		conn.checkLiveness(g.tickedAt)
@@ -142,6 +143,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		IsLeader:        isLeader && state.Status.Quorum,
 		ViewIndex:       state.Snapshot.ViewVersion(),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
+		HeardDigest:     g.heardDigest.Load(),
 		IsWarmingUp:     g.network.IsWarmingUp(),
 		TicketExpiryMs:  state.ServeDeadlineMs(),
 	}

@@ -38,7 +38,9 @@ type failure struct {
 
 // notices accumulates what the next CollectChanges returns.
 type notices struct {
-	services       map[ids.Service]struct{}
+	services map[ids.Service]struct{}
+	// withdrawn holds the protocol.HashTerminator of the terminators that each service has lost.
+	withdrawn      map[ids.Service][]uint64
 	lostRouters    []*wirev1.RouterIncarnation
 	avoidedRouters []uint32
 	lostLinks      map[linkKey]struct{}
@@ -46,7 +48,7 @@ type notices struct {
 }
 
 func newNotices() notices {
-	return notices{services: map[ids.Service]struct{}{}, lostLinks: map[linkKey]struct{}{}}
+	return notices{services: map[ids.Service]struct{}{}, withdrawn: map[ids.Service][]uint64{}, lostLinks: map[linkKey]struct{}{}}
 }
 
 func (n *Network) noteLinkLoss(reporter *routerState, peerID ids.Router) {
@@ -213,8 +215,7 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	}
 	n.graphMutex.Unlock()
 	for _, service := range slices.Sorted(maps.Keys(collected.services)) {
-		digest := n.readSelection(n.graph.Load(), state, service).digest
-		changes.Presence = append(changes.Presence, &wirev1.ServiceChange{ServiceId: uint32(service), PresenceDigest: digest})
+		changes.Presence = append(changes.Presence, n.describeChange(state, service, collected.withdrawn[service]))
 	}
 	if changes.SizeVT() == 0 {
 		return nil

@@ -40,6 +40,8 @@ func (r *reachability) isLive() bool { return r.alive && !r.isSuspect }
 type routerState struct {
 	id           ids.Router
 	reachability atomic.Pointer[reachability]
+	// presenceReporter is the last connection that has sent a full PresenceReport, or nil.
+	presenceReporter atomic.Pointer[Reporter]
 	// load is the last heartbeat, or nil.
 	load atomic.Pointer[wirev1.Heartbeat]
 

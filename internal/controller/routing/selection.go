@@ -26,6 +26,7 @@ var precedenceRanks = map[apiv1.Precedence]int{
 const (
 	drainingRank = 4 << iota
 	offlineRank
+	unhealthyRank
 	disabledRank
 )
 
@@ -67,9 +68,9 @@ func comparePriorities(a, b priority) int {
 type candidate struct {
 	listener *decision.Listener
 	// egresses is sorted by rank and ID, and is not empty.
-	egresses   []egress
-	priority   priority
-	isDraining bool
+	egresses                []egress
+	priority                priority
+	isDraining, isUnhealthy bool
 }
 
 func (c *candidate) isDisabled() bool { return c.priority.rank >= disabledRank }
@@ -172,6 +173,7 @@ func (n *Network) listCandidates(layout *graph, service *serviceState) []*candid
 		added := &candidate{listener: &shared.Listener}
 		for id, announced := range shared.terminators {
 			added.isDraining = added.isDraining || announced.isDraining
+			added.isUnhealthy = added.isUnhealthy || announced.isUnhealthy
 			reachable := announced.router.reachability.Load()
 			isPresent := reachable.alive && !announced.isOrphaned
 			if node := layout.nodes[id]; node != nil && (isPresent || announced.router.failure.retainedUntil != 0) {
@@ -222,9 +224,19 @@ func (c *candidate) rankEgresses(state *decision.State) {
 		settings = state.Snapshot.TerminatorByID(c.listener.Terminator)
 	}
 	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].computeRank(), int64(settings.GetCost()) * costUnitUs}
+	if c.isUnhealthy {
+		c.priority.rank += unhealthyRank
+	}
 	if settings.GetDisabled() || c.isDraining {
 		c.priority.rank += disabledRank
 	}
+}
+
+// computeTag returns TicketEgress.tag.
+func (c *candidate) computeTag(through egress) uint64 {
+	// The rank of the best egress depends on which routers are live, so that of a live through replaces it.
+	rank := c.priority.rank - c.egresses[0].computeRank() + egress{node: through.node, isLive: true}.computeRank()
+	return protocol.HashTerminator(c.listener.Binding, through.node.id) + protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(rank)))
 }
 
 // computeDigest covers the priority only if the service has other listeners. So the quick restart
@@ -234,7 +246,7 @@ func (c *candidate) computeDigest(hasAlternatives bool) uint64 {
 	for _, through := range c.egresses {
 		digest += protocol.HashCircuit(uint64(through.node.id))
 	}
-	if hasAlternatives || c.isDraining {
+	if hasAlternatives || c.isDraining || c.isUnhealthy {
 		digest += protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(c.priority.rank)))
 	}
 	return protocol.HashCircuit(digest)

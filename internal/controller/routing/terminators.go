@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -25,7 +26,7 @@ type terminatorKey struct {
 	binding ids.Binding
 }
 
-// terminator is one listener at one router. Only isOrphaned and isDraining change, under Network.mutex.
+// terminator is one listener at one router. Only its flags change, under Network.mutex.
 type terminator struct {
 	listener *listener
 	router   *routerState
@@ -34,6 +35,8 @@ type terminator struct {
 	isOrphaned bool
 	// isDraining means that the listener only resumes its streams.
 	isDraining bool
+	// isUnhealthy means that the listener refuses opens until its target recovers.
+	isUnhealthy bool
 }
 
 // listener is shared by the terminators that make the same claim.
@@ -97,6 +100,7 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 			}
 		}
 		if report.Full {
+			router.presenceReporter.Store(r)
 			for key, announced := range router.terminators {
 				if !listed[key] && !announced.isOrphaned {
 					network.removeTerminator(router, key)
@@ -134,10 +138,11 @@ func newClaim(router ids.Router, key terminatorKey, presence *wirev1.Presence) d
 func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
 	claim := newClaim(router.id, key, presence)
 	if existing := router.terminators[key]; existing != nil && existing.listener.ListenerClaim == claim && existing.instance == presence.Instance {
-		if presence.IsDraining && !existing.isDraining {
+		if presence.IsDraining && !existing.isDraining || presence.IsUnhealthy && !existing.isUnhealthy {
 			n.listenerLostAt[key.service] = n.options.ReadClock()
 		}
-		if existing.isOrphaned || existing.isDraining != presence.IsDraining {
+		if existing.isOrphaned || existing.isDraining != presence.IsDraining || existing.isUnhealthy != presence.IsUnhealthy {
+			existing.isUnhealthy = presence.IsUnhealthy
 			existing.isOrphaned = false
 			existing.isDraining = presence.IsDraining
 			n.invalidateService(key.service)
@@ -158,7 +163,7 @@ func (n *Network) putTerminator(router *routerState, key terminatorKey, presence
 	if router.terminators == nil {
 		router.terminators = map[terminatorKey]*terminator{}
 	}
-	added := &terminator{listener: shared, router: router, instance: presence.Instance, isDraining: presence.IsDraining}
+	added := &terminator{listener: shared, router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy}
 	router.terminators[key] = added
 	shared.terminators[router.id] = added
 	n.invalidateService(key.service)
@@ -173,6 +178,7 @@ func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
 	if !removed.isOrphaned {
 		n.listenerLostAt[key.service] = n.options.ReadClock()
 	}
+	n.notices.withdrawn[key.service] = append(n.notices.withdrawn[key.service], protocol.HashTerminator(key.binding, router.id))
 	delete(router.terminators, key)
 	delete(removed.listener.terminators, router.id)
 	service := n.findService(key.service)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -34,6 +35,7 @@ type TicketBatch struct {
 	state   *decision.State
 	signer  ListenerSigner
 	finder  routeFinder
+	now     clock.Instant
 	// Routes holds the entries that the tickets use.
 	Routes  []*wirev1.RouteEntry
 	entries map[routeKey]*wirev1.RouteEntry
@@ -41,7 +43,9 @@ type TicketBatch struct {
 
 // NewTicketBatch returns an empty batch for ingress.
 func (n *Network) NewTicketBatch(state *decision.State, signer ListenerSigner, ingress ids.Router) *TicketBatch {
-	return &TicketBatch{network: n, state: state, signer: signer, finder: n.newRouteFinder(ingress), entries: map[routeKey]*wirev1.RouteEntry{}}
+	return &TicketBatch{
+		network: n, state: state, signer: signer, finder: n.newRouteFinder(ingress), now: n.options.ReadClock(), entries: map[routeKey]*wirev1.RouteEntry{},
+	}
 }
 
 // Offer is a ticket, and what it can open.
@@ -136,7 +140,7 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 		entry = b.finder.findEntry(key, constraints{})
 	}
 	isPresent := slices.ContainsFunc(egresses, func(through egress) bool { return through.isPresent })
-	takesDial := isPresent && (isNamed || !member.isDisabled())
+	takesDial := isPresent && (isNamed || !member.isDisabled() && !member.isUnhealthy)
 	isUsable := takesDial && len(entry.Routes) > 0
 	offer.hasListener = offer.hasListener || takesDial
 	if len(ticket.Listeners) >= maxTicketListeners && !isNamed {
@@ -182,7 +186,7 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 		ExpiresAt:  time.UnixMilli(statement.ExpiryMs),
 	}
 	for i, through := range egresses {
-		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.node.id)}
+		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.node.id), Tag: member.computeTag(through), IsUnheard: !through.node.state.isHeard(b.now)}
 		if key := b.network.readPassKey(through.node); key != nil {
 			listed.Egresses[i].Pass = key.AppendSealed(make([]byte, 0, token.PassSize), pass)
 		}
@@ -222,7 +226,7 @@ func (b *TicketBatch) CheckOffer(offer *Offer) error {
 	b.network.mutex.Lock()
 	_, hasLostListener := b.network.listenerLostAt[ids.Service(offer.Ticket.ServiceId)]
 	b.network.mutex.Unlock()
-	if hasLostListener || slices.ContainsFunc(offer.Ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Weight > 0 }) {
+	if hasLostListener || slices.ContainsFunc(offer.Ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Weight > 0 && listed.IsRetained }) {
 		err.RetryAfter = hostRetryDelay
 	}
 	return err

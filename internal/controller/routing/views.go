@@ -45,7 +45,7 @@ type TerminatorStatus struct {
 	Router   ids.Router
 	Instance string
 	Binding  ids.Binding
-	// Online means that the router is alive.
+	// Online means that the router is alive, and that the listener is healthy.
 	Online bool
 	// Allowed means that committed policy lets the terminator serve.
 	Allowed bool
@@ -135,7 +135,7 @@ func (n *Network) ListTerminators(state *decision.State, service ids.Service) []
 			Router:      router,
 			Instance:    member.instance,
 			Binding:     claim.Binding,
-			Online:      member.router.reachability.Load().alive && !member.isOrphaned,
+			Online:      member.router.reachability.Load().alive && !member.isOrphaned && !member.isUnhealthy,
 			Allowed:     state.Allows(&access),
 			Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, router, member.instance),
 		}

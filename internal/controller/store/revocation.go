@@ -21,6 +21,8 @@ type Revocations struct {
 	All bool
 	// The lists are in ascending order, and empty if All is set.
 	Identities []ids.Identity
+	// Disabled holds those of Identities that were deleted or blocked, or lost their key.
+	Disabled []ids.Identity
 	// Services also lists a service whose configuration, terminators or host settings changed.
 	Services []ids.Service
 	Routers  []ids.Router
@@ -36,6 +38,7 @@ func (r Revocations) countIDs() int { return len(r.Identities) + len(r.Services)
 // normalize establishes the invariants of the fields.
 func (r *Revocations) normalize() {
 	r.Identities = sortUnique(r.Identities)
+	r.Disabled = sortUnique(r.Disabled)
 	r.Services = sortUnique(r.Services)
 	r.Routers = sortUnique(r.Routers)
 	if r.All || r.countIDs() > maxListedRevocations {
@@ -96,6 +99,7 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 		}
 		revocations.All = entry.revocations.All
 		revocations.Identities = append(revocations.Identities, entry.revocations.Identities...)
+		revocations.Disabled = append(revocations.Disabled, entry.revocations.Disabled...)
 		revocations.Services = append(revocations.Services, entry.revocations.Services...)
 		revocations.Routers = append(revocations.Routers, entry.revocations.Routers...)
 		if revocations.countIDs() > 4*maxListedRevocations {
@@ -125,7 +129,7 @@ func (e *edit) recordRevocations() {
 		}
 	}
 	revocations.addServices(old, current)
-	revocations.Identities = append(revocations.Identities, e.recordIdentityLosses()...)
+	e.recordIdentityLosses(&revocations)
 	if revocations.normalize(); !revocations.IsEmpty() {
 		e.accessVersion = e.index
 		e.history.add(e.owner, &historyEntry{e.index, revocations})
@@ -192,8 +196,8 @@ func (s *Snapshot) AttributeLossIndex(id ids.Identity) uint64 {
 	return s.history.attributeLosses.Get(uint32(id))
 }
 
-// recordIdentityLosses updates attributeLosses, and returns the identities that may have lost a permission.
-func (e *edit) recordIdentityLosses() (affected []ids.Identity) {
+// recordIdentityLosses updates attributeLosses, and adds the identities that may have lost a permission to revocations.
+func (e *edit) recordIdentityLosses(revocations *Revocations) {
 	old, current := &e.base.identities, &e.identities
 	for firstID, page := range old.pages.NotSharedWith(&current.pages) {
 		for offset := range page.rows {
@@ -210,12 +214,13 @@ func (e *edit) recordIdentityLosses() (affected []ids.Identity) {
 			} else if after == nil {
 				e.history.attributeLosses.Set(e.owner, id, 0)
 			}
-			if after == nil || hasLostAttribute || after.has(flagBlocked) && !before.has(flagBlocked) ||
-				before.has(flagEnrolled) && after.keyIndex != before.keyIndex ||
-				current.staff.Get(id) != nil && old.staff.Get(id) == nil {
-				affected = append(affected, ids.Identity(id))
+			isDisabled := after == nil || after.has(flagBlocked) && !before.has(flagBlocked) || before.has(flagEnrolled) && after.keyIndex != before.keyIndex
+			if isDisabled {
+				revocations.Disabled = append(revocations.Disabled, ids.Identity(id))
+			}
+			if isDisabled || hasLostAttribute || current.staff.Get(id) != nil && old.staff.Get(id) == nil {
+				revocations.Identities = append(revocations.Identities, ids.Identity(id))
 			}
 		}
 	}
-	return affected
 }

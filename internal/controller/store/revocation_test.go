@@ -12,7 +12,7 @@ func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
 	start := f.Index()
 	f.apply(Put(newPolicy("brief", dial, selectNames("host"), selectNames("payroll"))))
 	f.apply(newDelete(policyKind, "brief"))
-	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] [] <nil>}" {
+	if text := fmt.Sprint(f.RevocationsSince(start)); text != "{false [3] [] [] [] <nil>}" {
 		t.Errorf("revocations = %s, expected only identity 3", text)
 	}
 	if revocations := f.RevocationsSince(f.Index()); !revocations.IsEmpty() {
@@ -21,7 +21,7 @@ func TestRevocationsCoverAccessThatNeitherSnapshotHas(t *testing.T) {
 	for cost := range uint32(historyLength) {
 		f.apply(Put(&apiv1.HostSettings{Service: "wms", Host: "host", Cost: cost}))
 	}
-	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] [] <nil>} {false [] [1] [] <nil>}" {
+	if text := fmt.Sprint(f.RevocationsSince(start), f.RevocationsSince(start+2)); text != "{true [] [] [] [] <nil>} {false [] [] [1] [] <nil>}" {
 		t.Errorf("revocations = %s, expected everything before the oldest entry, and service 1 from there", text)
 	}
 }

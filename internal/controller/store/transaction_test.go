@@ -273,15 +273,15 @@ func TestRevocationsAreNarrow(t *testing.T) {
 		transaction *apiv1.Transaction
 		expected    string
 	}{
-		"creation":        {Put(&apiv1.Identity{Name: "a"}, &apiv1.Service{Name: "a"}, &apiv1.Router{Name: "a"}, newPolicy("a", dial, selectAll(), selectAll())), "{false [] [] [] <nil>}"},
-		"first key":       {Put(&apiv1.Identity{Name: "host", PublicKey: deriveKey("host")}), "{false [] [] [] <nil>}"},
-		"added attribute": {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1", "x"}}), "{false [] [] [] <nil>}"},
-		"widened policy":  {Put(newPolicy("dial-warehouse", dial, selectAny("scanner", "x"), selectAll())), "{false [] [] [] <nil>}"},
-		"replaced key":    {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1"}, PublicKey: deriveKey("x")}), "{false [2] [] [] <nil>}"},
-		"dial policy":     {newDelete(policyKind, "dial-warehouse"), "{false [] [1] [] <nil>}"},
-		"named policy":    {newDelete(policyKind, "bind-wms"), "{false [3] [] [] <nil>}"},
-		"terminator":      {newDelete(apiv1.Kind_KIND_TERMINATOR, "payroll-1"), "{false [] [2] [] <nil>}"},
-		"router policy":   {newDelete(policyKind, "routers"), "{true [] [] [] <nil>}"},
+		"creation":        {Put(&apiv1.Identity{Name: "a"}, &apiv1.Service{Name: "a"}, &apiv1.Router{Name: "a"}, newPolicy("a", dial, selectAll(), selectAll())), "{false [] [] [] [] <nil>}"},
+		"first key":       {Put(&apiv1.Identity{Name: "host", PublicKey: deriveKey("host")}), "{false [] [] [] [] <nil>}"},
+		"added attribute": {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1", "x"}}), "{false [] [] [] [] <nil>}"},
+		"widened policy":  {Put(newPolicy("dial-warehouse", dial, selectAny("scanner", "x"), selectAll())), "{false [] [] [] [] <nil>}"},
+		"replaced key":    {Put(&apiv1.Identity{Name: "scanner", Attributes: []string{"scanner", "site-1"}, PublicKey: deriveKey("x")}), "{false [2] [2] [] [] <nil>}"},
+		"dial policy":     {newDelete(policyKind, "dial-warehouse"), "{false [] [] [1] [] <nil>}"},
+		"named policy":    {newDelete(policyKind, "bind-wms"), "{false [3] [] [] [] <nil>}"},
+		"terminator":      {newDelete(apiv1.Kind_KIND_TERMINATOR, "payroll-1"), "{false [] [] [2] [] <nil>}"},
+		"router policy":   {newDelete(policyKind, "routers"), "{true [] [] [] [] <nil>}"},
 	} {
 		f := &fixture{base, t}
 		f.apply(testCase.transaction)

@@ -67,6 +67,7 @@ func (b *binding) sendBind(now clock.Instant) {
 	bind := &wirev1.BindRequest{
 		Service: l.options.Service, Instance: l.options.Instance, Binding: uint64(l.id),
 		HandshakeKey: l.endpoint.HandshakeKey(), Proof: l.proof, Token: m.selectStaffToken(), MinIndex: m.knownIndex,
+		IsUnhealthy: l.options.IsUnhealthy,
 	}
 	serial := m.session.serial
 	b.retry.isPending = true
@@ -92,8 +93,11 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 	l := b.listener
 	m := l.machine
 	a := b.attachment
-	if err == nil {
-		err = l.acceptStatement(now, reply)
+	if err != nil {
+		l.recordRevocation(err)
+	} else if err = l.acceptStatement(now, reply); isDenial(err) {
+		b.isBound = false
+		a.sendUnbind(l.id, false)
 	}
 	previous := b.retry.err
 	b.retry.finish(m, now, err)
@@ -144,6 +148,11 @@ func (l *Listener) acceptStatement(now clock.Instant, reply *wirev1.BindReply) e
 	if !isOwn || !bytes.Equal(statement.DestinationsHash, token.HashDestinations(reply.Addresses, reply.Ports)) {
 		return apierror.New(apierror.Unavailable, "the statement for binding=%x does not match the listener or the reply's addresses and ports", statement.Binding)
 	}
+	if l.revocation.overrides(statement, m.endpoint.Trust().ClusterTime()) {
+		return l.revocation.cause
+	}
+	l.revocation = revocation{}
+	l.updateRefusal()
 	m.knownIndex = max(m.knownIndex, statement.Index)
 	l.endpoint.AdoptRanges(&wirev1.ServiceStatement{Index: statement.Index, ExpiryMs: statement.ExpiryMs, Addresses: reply.Addresses, Ports: reply.Ports})
 	if statement.Index >= l.index {
@@ -160,6 +169,7 @@ func (b *binding) handleUnbound(now clock.Instant, message *apiv1.Error) {
 	err := cmp.Or[error](m.convertError(now, b.attachment, message), apierror.New(apierror.Unavailable, "the router withdrew the terminator"))
 	m.config.Logger.Warn("service unbound", "service", l.options.Service, "router", b.attachment.router.Name, "error", err)
 	l.err = err
+	l.recordRevocation(err)
 	b.isBound = false
 	b.retry.postpone(m, now, err)
 	l.invalidate(now)

@@ -303,12 +303,12 @@ func (d *dial) isDenied(now clock.Instant, channel *Channel, err error) bool {
 	if errors.Is(err, apierror.UnknownKey) {
 		// The host asks for the keys by itself, unless the token's key has been removed.
 		if d.denialCount%4 == 0 {
-			d.target.machine.discardToken(now, channel.tokenSerial)
+			d.target.renewToken(now, channel.tokenSerial)
 		}
 		return false
 	}
 	if d.isRefused && d.denialCount == 1 {
-		d.target.machine.discardToken(now, channel.tokenSerial)
+		d.target.renewToken(now, channel.tokenSerial)
 	}
 	return d.denialCount > 1
 }

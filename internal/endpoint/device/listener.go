@@ -19,6 +19,8 @@ type ListenOptions struct {
 	Instance string
 	// RouterCount is the number of routers to bind through.
 	RouterCount int
+	// IsUnhealthy is the state until the first SetHealthy.
+	IsUnhealthy bool
 	// Accept receives each verified stream, as in endpoint.ListenerConfig.
 	Accept func(now clock.Instant, stream *endpoint.Stream)
 	// OnFinish, if set, is called when the listener has ended for good.
@@ -39,6 +41,9 @@ type Listener struct {
 	routers []ids.Router
 	// index is that of the newest bind.
 	index uint64
+
+	// revocation is the newest that a router has reported.
+	revocation revocation
 
 	// started is non-nil until the outcome of Listen is known. firstBoundAt is 0 before the first binding.
 	started                 func(*Listener, error)
@@ -101,6 +106,7 @@ func (l *Listener) createEndpoint() error {
 	l.routers = nil
 	l.index = 0
 	l.id = created.Binding()
+	l.updateRefusal()
 	l.proof = token.SignListener(credentials.Key, credentials.ClusterID, l.options.Service, l.id, created.HandshakeKey())
 	return nil
 }

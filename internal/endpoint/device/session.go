@@ -59,6 +59,11 @@ type session struct {
 	// refreshAt is when the next login is due although nobody waits for it.
 	refreshAt clock.Instant
 
+	// isRefused says that a host has refused token, and that no login has ended since.
+	isRefused bool
+	// grants list the services beyond those of token.
+	grants []sessionGrant
+
 	step loginStep
 	// startedAt, idToken and hasRequestedBeacon belong to the attempt in progress.
 	startedAt          clock.Instant
@@ -83,7 +88,22 @@ func (m *Machine) hasToken() bool {
 	return m.session.token != "" && m.config.Clock.Now() < m.session.expiresAt
 }
 
-// discardToken forgets the token that serial numbers, unless a later one has replaced it.
+// renewToken follows a host's refusal of the token that serial numbers. A host is no authority
+// for the token, which stays valid for other services, and for this one if the login fails.
+func (t *target) renewToken(now clock.Instant, serial uint32) {
+	if s := &t.machine.session; s.serial == serial {
+		s.isRefused = true
+		t.refusedSerial = serial
+	}
+	t.machine.invalidate(now)
+}
+
+func (t *target) awaitsLogin() bool {
+	s := &t.machine.session
+	return s.isRefused && t.refusedSerial == s.serial
+}
+
+// discardToken forgets the token that serial numbers, unless a later one has replaced it. It follows a controller's refusal.
 func (m *Machine) discardToken(now clock.Instant, serial uint32) {
 	if s := &m.session; s.serial == serial {
 		s.token = ""
@@ -134,7 +154,7 @@ func (m *Machine) reconcileSession(now clock.Instant) {
 func (m *Machine) isLoginDue(now clock.Instant, hasToken bool) bool {
 	s := &m.session
 	isStaffHostStarting := m.config.NeedsIDToken && m.listeners.startingCount > 0
-	if !hasToken && (m.needsSessionNow() || isStaffHostStarting) {
+	if s.isRefused || !hasToken && (m.needsSessionNow() || isStaffHostStarting) {
 		return s.retry.isDue(m, now, true)
 	}
 	// A host needs no session, but only a login tells it to renew its certificate for a new CA.
@@ -221,6 +241,7 @@ func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, r
 	s.token = reply.Token
 	s.serial++
 	s.serviceIDs = verified.ServiceIDs
+	s.grants = parseGrants(reply.Grants)
 	s.isStaff = verified.IsStaff
 	s.expiresAt = receivedAt.Add(lifetime - lifetime/100)
 	s.refreshAt = receivedAt.Add(m.computeRefreshDelay(reply))
@@ -236,6 +257,7 @@ func (m *Machine) finishLogin(now clock.Instant, reply *wirev1.LoginReply, err e
 	s := &m.session
 	s.step = loginIdle
 	s.idToken = ""
+	s.isRefused = false
 	s.retry.finish(m, now, err)
 	if err != nil && m.config.NeedsIDToken && !isDenial(err) {
 		s.retry.backgroundAt = max(s.retry.foregroundAt, min(s.retry.backgroundAt, now.Add(m.drawDuration(maxStaffRetryDelay, 0.5, 1))))

@@ -49,6 +49,8 @@ type target struct {
 	skipsCache bool
 	// refusalCount counts the tokens in a row that a resolve has refused.
 	refusalCount int
+	// refusedSerial numbers the last token that a host of the service has refused.
+	refusedSerial uint32
 }
 
 type offeredListener struct {
@@ -136,7 +138,7 @@ func (t *target) isAuthorized() bool {
 }
 
 func (m *Machine) reconcileTarget(now clock.Instant, t *target) {
-	if !m.canOpen() {
+	if !m.canOpen() || t.awaitsLogin() {
 		return
 	}
 	if t.isAuthorized() {
@@ -193,6 +195,8 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 		case err == nil:
 			t.acceptOffer(now, offer, serial, skipsCache)
 		case errors.Is(err, errMoved) || (followsLogin && (!m.hasToken() || isProofRefusal(err))):
+		case !isDenial(err) && !errors.Is(err, apierror.NoTerminator) && !t.isAuthorized() && m.session.findGrant(t.serviceID) != nil:
+			t.grant, t.grantSerial = m.session.findGrant(t.serviceID), m.session.serial
 		case len(t.waiting) == 0:
 			// The refresh of an offer failed, and the ingress judges the next open itself.
 		default:

@@ -93,7 +93,7 @@ func (v Verifier) VerifyCaller(hello *Hello, service ids.Service) (*Caller, erro
 		return nil, err
 	}
 	isForCaller := grant.IdentityId == uint32(session.IdentityID) && bytes.Equal(grant.PublicKey, session.PublicKey)
-	if !isForCaller || grant.ServiceId != uint32(service) {
+	if !isForCaller || !token.GrantsService(grant, service) {
 		return nil, errDenied
 	}
 	caller.expiresAtMs = min(caller.expiresAtMs, grant.ExpiryMs)

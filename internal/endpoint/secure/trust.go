@@ -35,6 +35,8 @@ type Trust struct {
 
 // keySet is immutable.
 type keySet struct {
+	// index is as in wirev1.KeySet.
+	index   uint64
 	hash    []byte
 	resolve token.KeyResolver
 }
@@ -106,7 +108,7 @@ func (t *Trust) selectKeys(challenge Challenge, certified *wirev1.CertifiedKeySe
 	if err != nil {
 		return nil, err
 	}
-	return &keySet{hash: token.HashKeySet(verified), resolve: token.NewKeyResolver(verified)}, nil
+	return &keySet{index: verified.Index, hash: token.HashKeySet(verified), resolve: token.NewKeyResolver(verified)}, nil
 }
 
 func (t *Trust) adoptAnswer(challenge Challenge, keys *keySet, nonce, keySetHash []byte, answeredAt time.Time) error {
@@ -117,7 +119,10 @@ func (t *Trust) adoptAnswer(challenge Challenge, keys *keySet, nonce, keySetHash
 		return apierror.New(apierror.Unauthenticated, "the controller's answer has key_set_hash=%x, expected %x", keySetHash, keys.hash)
 	}
 	if t.keys == nil || challenge.createdAt >= t.challengedAt {
-		t.keys = keys
+		// A controller that is behind neither removes a newer key nor restores a removed one.
+		if !t.IsValid() || keys.index >= t.keys.index {
+			t.keys = keys
+		}
 		t.answeredAt = answeredAt
 		t.challengedAt = challenge.createdAt
 	}

@@ -1,6 +1,7 @@
 package controllers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -24,9 +25,11 @@ type BatchOptions[Item comparable] struct {
 	NewRequest func(items []Item) *wirev1.RouterMessage
 	// HandleReply applies a reply, which may be an error, and returns the index at
 	// which it was decided. After 0 the items are asked for again, with backoff.
-	HandleReply func(now clock.Instant, items []Item, reply *wirev1.ControllerMessage) (index uint64)
+	HandleReply func(now clock.Instant, items []Item, request *wirev1.RouterMessage, reply *wirev1.ControllerMessage) (index uint64)
 	// IsOvertaken, if set, reports whether news that arrived since requestedAt contradicts the answer for item.
 	IsOvertaken func(item Item, requestedAt clock.Instant) bool
+	// IsIncomplete, if set, reports whether a controller that hears other routers should be asked about item too.
+	IsIncomplete func(item Item) bool
 }
 
 // Batcher keeps one kind of cached answer current. An answer from a controller
@@ -94,19 +97,36 @@ func (b *Batcher[Item]) sendBatches(now clock.Instant) {
 		if len(items) == 0 {
 			return
 		}
-		b.pendingCount++
-		b.pool.Call(now, Call{
-			Need: b.Need, MinIndex: b.pool.revocationIndex, Request: b.NewRequest(items), IsAwaited: b.IsAwaited,
-			Finish: func(finishedAt clock.Instant, reply *wirev1.ControllerMessage) {
-				b.finishBatch(finishedAt, now, items, reply)
-			},
-		})
+		b.sendBatch(now, items, new(Opinions))
 	}
 }
 
-func (b *Batcher[Item]) finishBatch(now, requestedAt clock.Instant, items []Item, reply *wirev1.ControllerMessage) {
-	b.pendingCount--
-	index := b.HandleReply(now, items, reply)
+func (b *Batcher[Item]) sendBatch(requestedAt clock.Instant, items []Item, asked *Opinions) {
+	b.pendingCount++
+	request, isFirst := b.NewRequest(items), len(asked.sources) == 0
+	b.pool.Call(requestedAt, Call{
+		Need: b.Need, MinIndex: b.pool.revocationIndex, Request: request, IsAwaited: b.IsAwaited, Opinions: asked,
+		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
+			b.pendingCount--
+			index := b.HandleReply(now, items, request, reply)
+			// The first answer stands if no other controller gives one.
+			if index != 0 || isFirst {
+				b.requeueItems(now, requestedAt, items, index)
+			}
+			if index != 0 && b.IsIncomplete != nil && b.pool.HasOtherOpinion(asked) {
+				if items = slices.DeleteFunc(items, func(item Item) bool { return !b.IsLive(item) || !b.IsIncomplete(item) }); len(items) > 0 {
+					b.sendBatch(now, items, asked)
+				}
+			}
+			if b.isBlocked {
+				b.pool.Timers.ScheduleBy(&b.timer, max(now, b.retryAt))
+			}
+		},
+	})
+}
+
+// requeueItems follows an answer at index, or a failure if that is 0.
+func (b *Batcher[Item]) requeueItems(now, requestedAt clock.Instant, items []Item, index uint64) {
 	if index == 0 {
 		b.retryAt = now.Add(b.backoff.Next(b.pool.Random))
 	} else {
@@ -120,8 +140,5 @@ func (b *Batcher[Item]) finishBatch(now, requestedAt clock.Instant, items []Item
 		case b.pool.IsOutdatedAnswer(index):
 			b.Defer(item)
 		}
-	}
-	if b.isBlocked {
-		b.pool.Timers.ScheduleBy(&b.timer, max(now, b.retryAt))
 	}
 }

@@ -19,7 +19,7 @@ func TestFullWindowDoesNotHastenLaterItems(t *testing.T) {
 			requestCount++
 			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: &wirev1.RouteRequest{}}}
 		},
-		HandleReply: func(now clock.Instant, items []int, _ *wirev1.ControllerMessage) uint64 {
+		HandleReply: func(now clock.Instant, items []int, _ *wirev1.RouterMessage, _ *wirev1.ControllerMessage) uint64 {
 			batcher.Add(items[0], now.Add(time.Second))
 			return 10
 		},

@@ -1,31 +1,60 @@
 package controllers
 
 import (
+	"crypto/sha256"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+// maxEndedBlockCount has room for a controller's limit on pending blocks.
+const maxEndedBlockCount = 1 << 15
+
+// endedBlock identifies a block that must not return.
+type endedBlock struct {
+	identity ids.Identity
+	digest   [sha256.Size]byte
+}
+
+func newEndedBlock(relayed *wirev1.RelayedBlock) endedBlock {
+	return endedBlock{ids.Identity(relayed.IdentityId), sha256.Sum256(relayed.SignedBlock)}
+}
+
 // block is a pending block that a controller announced.
 type block struct {
 	relayed *wirev1.RelayedBlock
-	// isEnforced is false while a controller with quorum has yet to say whether the block's actor was an admin.
+	// pendingIndex is the greatest index of a controller that has called the block pending.
+	pendingIndex uint64
+	// isEnforced is false while a controller that knows more has yet to judge the block.
 	isEnforced bool
 }
 
 // IsBlocked reports whether a pending block denies identity everything.
 func (p *Pool) IsBlocked(identity ids.Identity) bool { return p.blockCounts[identity] > 0 }
 
+// HasEndedBlock reports whether the log has settled a pending block of identity. A controller that is behind may still enforce it.
+func (p *Pool) HasEndedBlock(identity ids.Identity) bool {
+	_, hasEnded := p.endedBlocks.Get(endedBlock{identity: identity})
+	return hasEnded
+}
+
+// hasBetterJudge reports whether a responsive controller may know that the log has settled pending.
+func (p *Pool) hasBetterJudge(pending *block) bool {
+	return p.hasResponsive(func(other *Session) bool {
+		return other.isYoungerThan(currentAge) || other.status.Index > pending.pendingIndex
+	})
+}
+
 func (p *Pool) learnBlocks(now clock.Instant, source *Session, list *wirev1.BlockList) {
-	hasArbiter := p.hasResponsive(func(other *Session) bool { return other.isYoungerThan(currentAge) })
 	for _, relayed := range list.Blocks {
 		key := string(relayed.SignedBlock)
-		if p.blocks.Has(key) {
+		if _, hasEnded := p.endedBlocks.Get(newEndedBlock(relayed)); hasEnded || p.blocks.Has(key) {
 			continue
 		}
-		added := &block{relayed: relayed}
+		added := &block{relayed: relayed, pendingIndex: list.Index}
 		p.blocks.Set(key, added)
-		if !hasArbiter || source.isYoungerThan(currentAge) {
+		if source.isYoungerThan(currentAge) {
 			p.enforceBlock(now, added)
 		}
 		for _, session := range p.sessions {
@@ -52,10 +81,9 @@ func (p *Pool) offerBlocks(now clock.Instant) {
 	}
 	offered := p.blocks.CloneValues()
 	list := new(wirev1.BlockList)
-	hasArbiter := p.hasResponsive(func(other *Session) bool { return other.isYoungerThan(currentAge) })
 	for _, pending := range offered {
 		list.Blocks = append(list.Blocks, pending.relayed)
-		if !hasArbiter {
+		if !p.hasBetterJudge(pending) {
 			p.enforceBlock(now, pending)
 		}
 	}
@@ -77,6 +105,7 @@ func (p *Pool) offerBlocks(now clock.Instant) {
 
 // settleBlocks drops the offered blocks that the controller's committed state has settled.
 func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block, verdict *wirev1.BlockList) {
+	p.Denials.recordSubjects(now, verdict.Index, verdict.Denials)
 	isPending := map[string]bool{}
 	for _, relayed := range verdict.Blocks {
 		isPending[string(relayed.SignedBlock)] = true
@@ -87,6 +116,8 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 		case p.blocks.Get(key) != pending:
 		case !isPending[key]:
 			p.blocks.Delete(key)
+			p.endedBlocks.Add(identity, newEndedBlock(pending.relayed), struct{}{})
+			p.endedBlocks.Add(identity, endedBlock{identity: identity}, struct{}{})
 			// If the block was committed, an answer from before then must be checked again.
 			p.revocationIndex = max(p.revocationIndex, verdict.Index)
 			if pending.isEnforced {
@@ -95,8 +126,10 @@ func (p *Pool) settleBlocks(now clock.Instant, judge *Session, offered []*block,
 					p.handler.HandleBlockEnd(now, identity, verdict.Index)
 				}
 			}
-		case judge.isYoungerThan(currentAge):
-			p.enforceBlock(now, pending)
+		default:
+			if pending.pendingIndex = max(pending.pendingIndex, verdict.Index); judge.isYoungerThan(currentAge) || !p.hasBetterJudge(pending) {
+				p.enforceBlock(now, pending)
+			}
 		}
 	}
 }

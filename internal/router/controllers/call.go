@@ -56,6 +56,8 @@ type Call struct {
 	// and unless IsAwaited is set it travels in the data class.
 	Device  *wirev1.Device
 	Request *wirev1.RouterMessage
+	// Opinions, if set, excludes the controllers that it covers at the start, and gains the one whose answer Finish gets.
+	Opinions *Opinions
 	// Finish is called once, with the reply or an error message, and never from within Pool.Call.
 	Finish ReplyHandler
 }
@@ -75,7 +77,9 @@ type call struct {
 	attempts  []attempt
 	timer     clock.Timer
 	// failure is the most informative error so far, or nil.
-	failure    *apiv1.Error
+	failure *apiv1.Error
+	// unaware holds the controllers that know of no listener or no path.
+	unaware    Opinions
 	isFinished bool
 }
 
@@ -135,7 +139,7 @@ func (p *Pool) resumeWaitingCalls(now clock.Instant) {
 func (c *call) shouldAwaitReply(sent attempt) bool {
 	needsLease := apierror.Code(c.failure.GetCode()) == apierror.LeaseExpired && c.isCapable(sent.target)
 	mayBeAlive := c.failure == nil || needsLease || !sent.target.isOverdue()
-	return sent.isPending && sent.target.IsResponsive() && mayBeAlive && c.mayKnowBetter(sent.target)
+	return sent.isPending && sent.target.IsResponsive() && mayBeAlive && c.mayHaveNewerIndex(sent.target)
 }
 
 func (c *call) askController(now clock.Instant, target *Session) {
@@ -156,9 +160,9 @@ func (c *call) askController(now clock.Instant, target *Session) {
 	c.pool.Timers.Schedule(&c.timer, now.Add(min(latency.Timeout(margin), latency.Minimum()+controlTimers.IdleInterval)))
 }
 
-// mayKnowBetter reports whether candidate's answer can replace the call's error.
-func (c *call) mayKnowBetter(candidate *Session) bool {
-	return !isDenial(c.failure) || candidate.status.IsLeader || candidate.status.Index > c.failure.Index
+// mayHaveNewerIndex reports whether candidate's answer can replace the call's error.
+func (c *call) mayHaveNewerIndex(candidate *Session) bool {
+	return !IsDenial(c.failure) || candidate.status.IsLeader || candidate.status.Index > c.failure.Index
 }
 
 // isInformed reports whether candidate knows of every revocation that the router has heard of.
@@ -173,16 +177,17 @@ func (c *call) selectTarget() *Session {
 	var best *Session
 	for _, candidate := range c.pool.sessions {
 		wasAsked := slices.ContainsFunc(c.attempts, func(sent attempt) bool { return sent.target == candidate })
-		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayKnowBetter(candidate) {
+		if wasAsked || !candidate.IsResponsive() || candidate.pendingSize >= maxSessionSize || !c.mayHaveNewerIndex(candidate) {
 			continue
 		}
-		if hasInformed && !c.isInformed(candidate) {
+		if hasInformed && !c.isInformed(candidate) || c.Opinions != nil && c.Opinions.covers(candidate) {
 			continue
 		}
 		if best == nil || cmp.Or(
 			preferTrue(c.isCapable(candidate), c.isCapable(best)),
 			preferTrue(!candidate.isOverdue(), !best.isOverdue()),
 			preferTrue(c.IsAwaited && candidate.status.IsLeader, c.IsAwaited && best.status.IsLeader),
+			preferTrue(!c.unaware.covers(candidate), !c.unaware.covers(best)),
 			compareKnowledge(candidate, best),
 			preferTrue(!candidate.status.IsWarmingUp, !best.status.IsWarmingUp),
 			preferTrue(!c.isRegionSilent(candidate), !c.isRegionSilent(best)),
@@ -237,25 +242,37 @@ func (p *Pool) spendRetry() bool {
 func (c *call) handleReply(now clock.Instant, index int, reply *wirev1.ControllerMessage) {
 	answered := &c.attempts[index]
 	answered.isPending = false
+	if c.isFinished {
+		return
+	}
+	reply = c.pool.screenReply(now, &c.Call, reply)
 	failure := reply.GetError()
 	code := apierror.Code(failure.GetCode())
 	switch {
-	case c.isFinished:
-		return
-	case reply == nil || !c.mayKnowBetter(answered.target):
-	case failure == nil || code == apierror.InvalidArgument || isDenial(failure) && answered.target.status.IsLeader:
+	case reply == nil || !c.mayHaveNewerIndex(answered.target):
+	case failure == nil || code == apierror.InvalidArgument || IsDenial(failure) && answered.target.status.IsLeader:
+		if c.Opinions != nil {
+			c.Opinions.add(answered.target)
+		}
 		c.finish(now, reply)
 		return
 	case rankFailure(failure) >= rankFailure(c.failure):
 		c.failure = failure
 	}
-	// Another controller seldom improves on these answers, and asking all would multiply a failure's load.
-	isLikelyFinal := code == apierror.Overloaded || code == apierror.NoTerminator || code == apierror.NoPath
-	c.advance(now, !isLikelyFinal || c.pool.spendRetry())
+	mayAsk := true
+	switch code {
+	case apierror.NoTerminator, apierror.NoPath:
+		// Asking a controller that hears other routers is no retry. One that hears the same seldom improves on the answer.
+		c.unaware.add(answered.target)
+		mayAsk = c.pool.HasOtherOpinion(&c.unaware) || c.pool.spendRetry()
+	case apierror.Overloaded:
+		mayAsk = c.pool.spendRetry()
+	}
+	c.advance(now, mayAsk)
 }
 
-// isDenial reports whether failure follows from the configuration at its index.
-func isDenial(failure *apiv1.Error) bool {
+// IsDenial reports whether failure follows from the configuration at its index.
+func IsDenial(failure *apiv1.Error) bool {
 	code := apierror.Code(failure.GetCode())
 	return code == apierror.PermissionDenied || code == apierror.Unauthenticated || code == apierror.NotFound
 }
@@ -280,7 +297,12 @@ func (c *call) fail(now clock.Instant) {
 	if failure == nil {
 		failure = apierror.ToProto(apierror.New(apierror.Unavailable, "no controller answers the router in time: asked_count=%d", len(c.attempts)))
 	}
-	c.finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: failure}})
+	c.finish(now, NewErrorReply(failure))
+}
+
+// NewErrorReply returns failure in the form of a controller's answer.
+func NewErrorReply(failure *apiv1.Error) *wirev1.ControllerMessage {
+	return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: failure}}
 }
 
 func (c *call) finish(now clock.Instant, reply *wirev1.ControllerMessage) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/router/machine"
@@ -59,6 +60,7 @@ type Options struct {
 type Pool struct {
 	*machine.Environment
 	*StateStore
+	Denials DenialTable
 	handler Handler
 	address string
 	clock   clock.Clock
@@ -90,6 +92,8 @@ type Pool struct {
 	blocks        ordered.Map[string, *block]
 	// blockCounts holds the number of enforced blocks of each identity.
 	blockCounts map[ids.Identity]int
+	// endedBlocks holds each block that the log has settled, and its identity with no digest.
+	endedBlocks *fairtable.Table[ids.Identity, endedBlock, struct{}]
 	// removalIndex is the index at which a controller refused this router's key, or 0.
 	removalIndex uint64
 }
@@ -100,6 +104,8 @@ func NewPool(now clock.Instant, environment *machine.Environment, options Option
 		Environment: environment, StateStore: options.State, handler: options.Handler, address: options.Address, clock: options.Clock,
 		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
+	p.Denials.entries = fairtable.New[ids.Identity, Access, denialEntry](maxDenialCount)
+	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p
 }
@@ -158,6 +164,7 @@ func (p *Pool) newHeartbeat() *wirev1.RouterMessage {
 
 func (p *Pool) sendHeartbeats(now clock.Instant) {
 	p.rankKnowledge(now)
+	p.Denials.removeExpired(now)
 	for _, run := range p.heartbeatHooks {
 		run(now)
 	}

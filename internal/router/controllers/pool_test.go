@@ -238,7 +238,7 @@ func TestOutdatedAnswerIsAskedForAgainWhenAnInformedControllerReturns(t *testing
 	var indexes []uint64
 	NewBatcher(w.pool, BatchOptions[int]{
 		MaxSize: 1, IsLive: func(int) bool { return true }, NewRequest: func([]int) *wirev1.RouterMessage { return newLookup() },
-		HandleReply: func(_ clock.Instant, _ []int, reply *wirev1.ControllerMessage) uint64 {
+		HandleReply: func(_ clock.Instant, _ []int, _ *wirev1.RouterMessage, reply *wirev1.ControllerMessage) uint64 {
 			indexes = append(indexes, reply.GetLookup().GetIndex())
 			return reply.GetLookup().GetIndex()
 		},

@@ -123,6 +123,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		return
 	}
 	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex {
+		changes.Denials = nil
 		changes.Everything = false
 		changes.Lost = nil
 		changes.Identities = nil
@@ -130,6 +131,7 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		changes.Routers = nil
 	}
 	p.revocationIndex = max(p.revocationIndex, changes.RevocationIndex)
+	p.Denials.recordSubjects(now, changes.RevocationIndex, changes.Denials)
 	p.handler.HandleChanges(now, changes)
 }
 
@@ -150,7 +152,7 @@ func (p *Pool) handleConfig(now clock.Instant, config *wirev1.RouterConfig) {
 // handleRefusal handles a controller's refusal of the connection.
 func (p *Pool) handleRefusal(now clock.Instant, refusal *apiv1.Error) {
 	config := p.Config()
-	if isDenial(refusal) && config != nil && refusal.Index > config.Index && !p.IsRemoved() {
+	if IsDenial(refusal) && config != nil && refusal.Index > config.Index && !p.IsRemoved() {
 		p.Logger.Error("the cluster has deleted this router or replaced its key", "log_index", refusal.Index)
 		p.removalIndex = refusal.Index
 		p.handler.HandleRemoval(now)

@@ -143,7 +143,7 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 		if grant != nil && !pending.isCancelled {
 			err = d.server.egress.Bind(now, host, &wirev1.Presence{
 				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
-				Binding: request.Binding, Online: true, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
+				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
 			}, grant)
 		}
 		if err != nil {

@@ -3,10 +3,10 @@ package egress
 import (
 	"time"
 
-	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -51,9 +51,11 @@ type access struct {
 	// floor is the greatest index that is claimed to authorize the access, first seen at floorAt.
 	floor   uint64
 	floorAt clock.Instant
-	// isDoubted says that the last verdict was a denial from below floor. floorAt then
+	// claimedIndex is the greatest index that a frame or an audit has claimed. Unlike floor it excludes that of the bind.
+	claimedIndex uint64
+	// hasStaleDenial says that the last verdict was a denial from below floor. floorAt then
 	// stays, so that an ingress cannot postpone the final denial by claiming ever greater indexes.
-	isDoubted bool
+	hasStaleDenial bool
 	// checkedIndex is the index of the last verdict, or 0.
 	checkedIndex uint64
 	usedAt       clock.Instant
@@ -69,10 +71,11 @@ type access struct {
 }
 
 func (a *access) raiseFloor(now clock.Instant, index uint64) {
-	if index > a.floor && !a.isDoubted {
+	if index > a.floor && !a.hasStaleDenial {
 		a.floorAt = now
 	}
 	a.floor = max(a.floor, index)
+	a.claimedIndex = max(a.claimedIndex, index)
 }
 
 // findAccess returns the entry for key, or nil. It may date from an earlier bind of the same listener.
@@ -170,7 +173,7 @@ func newRevalidateRequest(entries []*access, isAwaited bool) *wirev1.RouterMessa
 	return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Revalidate{Revalidate: request}}
 }
 
-func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, message *wirev1.ControllerMessage) uint64 {
+func (e *Egress) handleVerdicts(now clock.Instant, entries []*access, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
 	reply := message.GetRevalidate()
 	isDenied, isRouterForbidden := newSet(reply.GetDenied()), newSet(reply.GetRouterForbidden())
 	for _, entry := range entries {
@@ -209,16 +212,19 @@ func (e *Egress) applyVerdict(now clock.Instant, entry *access, reply *wirev1.Re
 		e.applyDenial(now, entry, max(reply.Index, entry.floor), reply.Index, isRouterForbidden)
 	case isDenied && entry.denial != nil && e.pool.HasCurrent():
 		// If the claimed grant is real, a current controller soon allows it. The frames wait for that.
-		entry.isDoubted = true
+		entry.hasStaleDenial = true
 		e.queueCheck(entry, now.Add(protocol.ReportInterval))
 	case isDenied || entry.denial != nil && reply.Index < entry.checkedIndex:
-		entry.isDoubted = isDenied
+		entry.hasStaleDenial = isDenied
 		e.settleWithoutVerdict(now, entry)
 		e.checks.Defer(entry)
 	default:
-		entry.checkedIndex = reply.Index
-		entry.isDoubted = false
+		entry.checkedIndex = max(entry.checkedIndex, reply.Index)
+		entry.hasStaleDenial = false
 		entry.denial = nil
+		if entry != own {
+			e.pool.Denials.Lift(entry.describeClient(), reply.Index)
+		}
 		e.releaseHeldFrames(entry, true)
 		if entry == own && entry.terminator.isStatementOutdated && !e.pool.IsOutdatedAnswer(reply.Index) {
 			entry.terminator.requestRebind()
@@ -252,19 +258,14 @@ func (e *Egress) settleWithoutVerdict(now clock.Instant, entry *access) {
 
 func (e *Egress) applyDenial(now clock.Instant, entry *access, coveredIndex, checkedIndex uint64, isRouterForbidden bool) {
 	entry.checkedIndex = checkedIndex
-	entry.isDoubted = false
-	reason := newRevokedError(coveredIndex)
-	switch {
-	case entry.identity == 0 && isRouterForbidden:
-		e.withdrawTerminator(now, entry.terminator, newRouterForbiddenError(coveredIndex))
-	case entry.identity == 0:
-		e.withdrawTerminator(now, entry.terminator, reason)
-	case isRouterForbidden:
-		lost := apierror.New(apierror.CircuitLost, "the use of a router of the circuit was revoked")
-		e.denyAccess(now, entry, apierror.ToProto(lost.WithIndex(coveredIndex)))
-	default:
-		e.denyAccess(now, entry, reason)
+	entry.hasStaleDenial = false
+	denial := controllers.Denial{Index: coveredIndex, IsRouterDenial: isRouterForbidden}
+	if entry.identity != 0 {
+		e.denyAccess(now, entry, denial.NewCloseReason())
+		return
 	}
+	e.recordHostDenial(now, entry.terminator, denial)
+	e.withdrawTerminator(now, entry.terminator, denial.NewError())
 }
 
 // denyAccess refuses the access's frames, and tells both ends.

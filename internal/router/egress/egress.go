@@ -127,6 +127,7 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 		if changes.Everything || services[bound.presence.ServiceId] || isLost(&bound.own) {
 			bound.requestRebind()
 		}
+		e.enforceHostDenial(now, bound)
 	}
 	hasNamedIdentity := slices.ContainsFunc(changes.Identities, func(id uint32) bool { return e.accessCounts[ids.Identity(id)] > 0 })
 	if len(affected) == 0 && len(routers) == 0 && !hasNamedIdentity && changes.Lost == nil {
@@ -134,6 +135,9 @@ func (e *Egress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	}
 	for _, entry := range e.accesses.Values() {
 		if isAffected(entry.terminator) || isLost(entry) || identities[uint32(entry.identity)] || routers[uint32(entry.ingress)] {
+			if e.isLive(entry) && e.applyKnownDenial(entry) {
+				e.denyAccess(now, entry, entry.denial)
+			}
 			e.recheckAccess(now, entry, changes.RevocationIndex)
 		}
 	}
@@ -165,7 +169,7 @@ func (e *Egress) HandleBlockEnd(now clock.Instant, identity ids.Identity, index 
 		return
 	}
 	for _, entry := range e.accesses.Select(func(entry *access) bool { return entry.identity == identity && entry.denial != nil }) {
-		entry.denial = newRevokedError(index)
+		entry.denial = controllers.Denial{Index: index}.NewError()
 		entry.checkedIndex = max(entry.checkedIndex, index)
 		e.queueCheck(entry, now)
 	}
@@ -174,21 +178,11 @@ func (e *Egress) HandleBlockEnd(now clock.Instant, identity ids.Identity, index 
 // HandleRemoval withdraws every terminator, after the cluster has removed this router.
 func (e *Egress) HandleRemoval(now clock.Instant) {
 	for _, bound := range e.terminators.CloneValues() {
-		e.withdrawTerminator(now, bound, newRouterForbiddenError(0))
+		e.withdrawTerminator(now, bound, controllers.Denial{IsRouterDenial: true}.NewError())
 	}
 }
 
 // newBlockedError has the greatest index, since a pending block overrides every grant.
 func newBlockedError(identity ids.Identity) *apiv1.Error {
 	return apierror.ToProto(apierror.New(apierror.PermissionDenied, "identity_id=%d is blocked", identity).WithIndex(math.MaxUint64))
-}
-
-func newRevokedError(index uint64) *apiv1.Error {
-	return apierror.ToProto(apierror.New(apierror.PermissionDenied, "access was revoked").WithIndex(index))
-}
-
-func newRouterForbiddenError(index uint64) *apiv1.Error {
-	return apierror.ToProto(&apierror.Error{
-		Code: apierror.PermissionDenied, Message: "the host may no longer use this router", Index: index, Reason: apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN,
-	})
 }

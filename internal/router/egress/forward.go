@@ -64,6 +64,7 @@ func (e *Egress) admitSegment(now clock.Instant, bound *terminator, flags protoc
 	entry.raiseFloor(now, header.Index)
 	if header.Kind == protocol.KindOpen {
 		entry.openedAt = now
+		e.applyKnownDenial(entry)
 	}
 	switch {
 	case e.pool.IsBlocked(header.Identity):

@@ -226,7 +226,7 @@ func TestDeadTargetIsOffline(t *testing.T) {
 	if _, err := f.dial(presence, "print").Read(make([]byte, 1)); !errors.Is(err, apierror.Rejected) {
 		t.Errorf("a dial of a dead target: error = %v", err)
 	}
-	if offline := <-f.presences; !presence.Online || offline.Online {
+	if offline := <-f.presences; !presence.Online || presence.IsUnhealthy || !offline.IsUnhealthy {
 		t.Fatalf("announced %v, then %v", presence, offline)
 	}
 	startEchoServer(t, server.Addr().String())

@@ -113,11 +113,13 @@ func (t *terminator) announceHealth(err error) {
 	if t.isRemoved {
 		return
 	}
+	t.listener.SetRefusal(endpoint.NewHealthRefusal(config.ServiceName, err == nil))
 	t.host.options.Router.Announce(&wirev1.Presence{
 		ServiceId:    config.ServiceId,
 		Instance:     config.Name,
 		Binding:      uint64(t.listener.Binding()),
-		Online:       err == nil,
+		Online:       true,
+		IsUnhealthy:  err != nil,
 		HandshakeKey: t.listener.HandshakeKey(),
 		TerminatorId: config.Id,
 		HostKey:      token.HashTarget(config.Target),

@@ -258,7 +258,7 @@ func (t *Ingress) classifyArrival(now clock.Instant, source *listener, flags pro
 	if isRepair || !entry.routes[index].isUsable(now) {
 		source.learnedPath = path
 		source.learnedUntil = now.Add(downTime)
-		t.refreshTicket(now, source)
+		t.tickets.requestAlternatives(now, source.service)
 	}
 	if path == source.learnedPath && now < source.learnedUntil {
 		return protocol.RouteLearned

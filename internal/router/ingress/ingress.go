@@ -59,24 +59,20 @@ type Ingress struct {
 	circuits          ordered.Map[uint64, *circuit]
 	ownership         ownership
 
-	serviceSets    ordered.Map[string, *serviceSet]
-	services       ordered.Map[ids.Service, *service]
-	servicesByName map[string]*service
-	listeners      map[ids.Binding]*listener
-	routeEntries   ordered.Map[routeKey, *routeEntry]
-	watches        ordered.Map[ids.Service, *serviceWatch]
+	serviceSets  ordered.Map[string, *serviceSet]
+	tickets      *ticketCache
+	listeners    map[ids.Binding]*listener
+	routeEntries ordered.Map[routeKey, *routeEntry]
+	watches      ordered.Map[ids.Service, *serviceWatch]
 	// avoidedHops and avoidedRouters are the hints for the next RouteRequest.
 	avoidedHops    ordered.Map[protocol.Hop, *wirev1.Link]
 	avoidedRouters ordered.Map[ids.Router, uint32]
 	// linksSettleAt is when every controller knows of the link that was last announced.
 	linksSettleAt clock.Instant
-	// uncachedChangeAt is when a controller last announced the listeners of a service that services lacked.
-	uncachedChangeAt clock.Instant
-	direct           directLinks
+	direct        directLinks
 
-	sessionChecks   *controllers.Batcher[*Client]
-	ticketRefreshes *controllers.Batcher[*service]
-	routeRefreshes  *controllers.Batcher[*routeEntry]
+	sessionChecks  *controllers.Batcher[*Client]
+	routeRefreshes *controllers.Batcher[*routeEntry]
 	// wasAvailable is the pool's IsAvailable at the last HandleAvailability.
 	wasAvailable bool
 	// header and scratch are reused so that a frame costs no allocation.
@@ -88,7 +84,7 @@ type Ingress struct {
 func New(now clock.Instant, environment *machine.Environment, options Options) *Ingress {
 	t := &Ingress{
 		Environment: environment, pool: options.Pool, links: options.Links, isCacheOff: options.DisableCache, observer: options.Observer,
-		clientsByIdentity: map[ids.Identity]*identityState{}, servicesByName: map[string]*service{}, listeners: map[ids.Binding]*listener{},
+		clientsByIdentity: map[ids.Identity]*identityState{}, listeners: map[ids.Binding]*listener{},
 	}
 	if t.observer == nil {
 		t.observer = func(Event) {}
@@ -97,7 +93,7 @@ func New(now clock.Instant, environment *machine.Environment, options Options) *
 	t.ownership.timer.Fire = t.sendReports
 	t.ownership.backoff = liveness.Backoff{Min: protocol.ReportInterval, Max: protocol.CloseTimeout}
 	t.sessionChecks = t.newSessionBatcher()
-	t.ticketRefreshes = t.newTicketBatcher()
+	t.tickets = newTicketCache(t.pool, t)
 	t.routeRefreshes = t.newRouteBatcher()
 	t.RunPeriodically(now, sweepInterval, t.sweep)
 	return t
@@ -105,14 +101,15 @@ func New(now clock.Instant, environment *machine.Environment, options Options) *
 
 // Stats returns the current counts.
 func (t *Ingress) Stats() Stats {
-	return Stats{CircuitCount: t.circuits.Len(), TicketCount: t.services.Len(), CacheHitCount: t.hitCount, CacheMissCount: t.missCount}
+	return Stats{CircuitCount: t.circuits.Len(), TicketCount: t.tickets.byID.Len(), CacheHitCount: t.hitCount, CacheMissCount: t.missCount}
 }
 
 func (t *Ingress) sweep(now clock.Instant) {
 	for _, expired := range t.circuits.Select(func(c *circuit) bool { return now.Sub(c.confirmedAt) >= protocol.AuditTimeout }) {
 		t.abortCircuit(now, expired, newError(apierror.CircuitLost, "the listener has not confirmed the circuit for %s", protocol.AuditTimeout))
 	}
-	t.sweepCache(now)
+	t.sweepServiceSets(now)
+	t.tickets.sweep(now)
 	t.sweepWatches(now)
 	for _, known := range t.listeners {
 		known.removeExpiredLoad(now)
@@ -133,9 +130,7 @@ func (t *Ingress) HandleAvailability(now clock.Instant) {
 	t.superviseDirectRoutes(now)
 	isAvailable := t.pool.IsAvailable()
 	if isAvailable && !t.wasAvailable {
-		for _, cached := range t.services.Values() {
-			t.ticketRefreshes.Add(cached, now.Add(t.DrawDuration(0, sweepInterval)))
-		}
+		t.tickets.refreshAll(now, now.Add(t.DrawDuration(0, protocol.HeartbeatInterval)), t.tickets.byID.CloneValues())
 	}
 	t.wasAvailable = isAvailable
 }
@@ -143,7 +138,9 @@ func (t *Ingress) HandleAvailability(now clock.Instant) {
 // HandleChanges asks again for every cached answer that changes names.
 func (t *Ingress) HandleChanges(now clock.Instant, changes *wirev1.Changes) {
 	t.recheckSessions(now, changes)
-	t.recheckTickets(now, changes)
+	t.enforceDenials(now, changes.Denials)
+	t.tickets.applyPresence(now, changes.Presence)
+	t.tickets.recheck(now, changes)
 	t.recheckRoutes(now, changes)
 }
 
@@ -158,24 +155,20 @@ func (t *Ingress) HandleBlock(now clock.Instant, identity ids.Identity) {
 func (t *Ingress) HandleBlockEnd(now clock.Instant, identity ids.Identity) {
 	if shared := t.clientsByIdentity[identity]; shared != nil {
 		for _, client := range shared.clients {
-			client.session.denials = nil
-			t.distrustSession(now, client)
+			t.invalidateSession(now, client)
 		}
 	}
-	for _, cached := range t.services.Values() {
-		for _, listed := range cached.listeners {
-			if listed.host == identity {
-				t.unlistListener(now, listed)
-				t.ticketRefreshes.Add(cached, now)
-			}
-		}
-		cached.listeners = slices.DeleteFunc(cached.listeners, func(listed *listener) bool { return !listed.isListed })
+	isHosted := func(listed *listener) bool { return listed.host == identity }
+	hosted := t.tickets.byID.Select(func(cached *service) bool { return slices.ContainsFunc(cached.listeners, isHosted) })
+	for _, cached := range hosted {
+		t.removeListeners(now, cached, isHosted)
 	}
+	t.tickets.refreshAll(now, now, hosted)
 }
 
 // HandleRemoval voids every ticket, after the cluster has removed this router.
 func (t *Ingress) HandleRemoval() {
-	for _, cached := range t.services.Values() {
+	for _, cached := range t.tickets.byID.Values() {
 		cached.expiryMs = 0
 	}
 }

@@ -135,15 +135,9 @@ func (t *Ingress) handleDenied(now clock.Instant, source *listener, denied *wire
 		}
 		for _, refused := range client.circuits.Select(func(c *circuit) bool { return c.listener == source && c.index <= denied.Error.Index }) {
 			t.abortCircuit(now, refused, denied.Error)
-			client.session.recordDenial(source.binding, denied.Error)
+			t.recordRefusal(now, refused, denied.Error)
 		}
 	}
-}
-
-// distrustCache makes the client's next open of the circuit's service ask a controller.
-func (t *Ingress) distrustCache(now clock.Instant, refused *circuit) {
-	t.distrustSession(now, refused.client)
-	t.refreshTicket(now, refused.listener)
 }
 
 func (t *Ingress) handleNoListener(now clock.Instant, target *listener, path protocol.Path, sequence uint64) {

@@ -17,22 +17,9 @@ import (
 const (
 	// maxWaitingSize bounds the segments of one connection's opens that wait for a controller.
 	maxWaitingSize = 8 << 20
-	// maxBindingCount bounds Client.resumedBindings and session.denials.
+	// maxBindingCount bounds Client.resumedBindings.
 	maxBindingCount = 1 << 14
 )
-
-// dialKey names a service by name or else by ID, and a listener that its ticket must list, or 0.
-type dialKey struct {
-	name    string
-	service ids.Service
-	binding ids.Binding
-}
-
-// dial is one DialRequest. Each waiter gets its reply, which may be an error.
-type dial struct {
-	token   string
-	waiters []controllers.ReplyHandler
-}
 
 // waitingOpen is an open that missed the cache.
 type waitingOpen struct {
@@ -50,6 +37,9 @@ func (t *Ingress) findUsableTicket(client *Client, cached *service) *service {
 	if nowMs == 0 || nowMs >= min(cached.expiryMs, client.session.confirmedUntilMs, client.session.expiryMs) {
 		return nil
 	}
+	if _, isDenied := t.pool.Denials.Find(t.describeClient(client, cached), client.session.index); isDenied {
+		return nil
+	}
 	return cached
 }
 
@@ -63,11 +53,11 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 		client.resumedBindings[binding] = struct{}{}
 	}
 	client.session.minIndex = max(client.session.minIndex, request.MinIndex)
-	if !request.SkipCache && t.lacksOnlyConfirmation(client, t.servicesByName[request.Service]) {
+	if !request.SkipCache && t.lacksOnlyConfirmation(client, t.tickets.byName[request.Service]) {
 		t.awaitConfirmation(now, client, func(now clock.Instant) { t.Resolve(now, client, request, reply) })
 		return
 	}
-	cached := t.findUsableTicket(client, t.servicesByName[request.Service])
+	cached := t.findUsableTicket(client, t.tickets.byName[request.Service])
 	if cached != nil && !request.SkipCache && !t.isCacheOff {
 		if t.canOffer(cached, binding) {
 			reply(t.newOffer(now, client, cached), nil)
@@ -79,8 +69,8 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 		}
 	}
 	t.dialController(now, client, dialKey{name: request.Service, binding: binding}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
-		granted := t.services.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
-		known := t.findUsableTicket(client, t.servicesByName[request.Service])
+		granted := t.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
+		known := t.findUsableTicket(client, t.tickets.byName[request.Service])
 		isAnswered := granted != nil || apierror.Code(answer.GetError().GetCode()) == apierror.NoTerminator
 		if binding != 0 && known != nil && isAnswered && t.findListener(known, binding) == nil {
 			reply(t.newOfferWithout(now, client, known, binding, now), nil)
@@ -107,6 +97,7 @@ func (t *Ingress) canOffer(cached *service, binding ids.Binding) bool {
 }
 
 func (t *Ingress) newOffer(now clock.Instant, client *Client, cached *service) *wirev1.Offer {
+	t.tickets.recordDial(now, cached)
 	offer := &wirev1.Offer{ServiceId: uint32(cached.id), Index: max(cached.index, client.session.index), Reachability: t.watchOffer(client, cached)}
 	for _, offered := range cached.listeners {
 		if !t.isOffered(offered) {
@@ -147,9 +138,9 @@ func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.F
 	if _, isResumed := client.resumedBindings[header.Binding]; isResumed {
 		key.binding = header.Binding
 	}
-	cached := t.findUsableTicket(client, t.services.Get(header.Service))
+	cached := t.findUsableTicket(client, t.tickets.byID.Get(header.Service))
 	isListed := cached != nil && (key.binding == 0 || t.findListener(cached, key.binding) != nil)
-	isDenied := client.session.denials[header.Binding] != nil
+	isDenied := t.findRefusal(client, header.Binding, client.session.index) != nil
 	if isListed && !isDenied && (!t.isCacheOff || client.session.takeResolved(now, header.Service)) {
 		t.hitCount++
 		t.openCircuit(now, client, cached, flags, header, segment)
@@ -160,15 +151,15 @@ func (t *Ingress) handleOpen(now clock.Instant, client *Client, flags protocol.F
 	client.addWaitingOpen(&waitingOpen{flags: flags, header: *header, segment: bytes.Clone(segment)})
 	t.dialController(now, client, key, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		open := client.takeWaitingOpen(channel)
-		granted := t.services.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
-		switch denial := client.session.denials[binding]; {
+		granted := t.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
+		switch denial := t.findRefusal(client, binding, answer.GetDial().GetIndex()); {
 		case open == nil:
 		case granted == nil:
 			client.SendClose(channel, readDialError(answer), true)
-		case denial != nil && answer.GetDial().Index < denial.Index && !t.pool.HasCurrent():
+		case denial != nil && !t.pool.HasCurrent():
 			client.SendClose(channel, denial, true)
 		default:
-			delete(client.session.denials, binding)
+			t.pool.Denials.Forget(controllers.Access{Party: client.getParty(), Binding: binding})
 			t.openCircuit(now, client, granted, open.flags, &open.header, open.segment)
 		}
 	})
@@ -209,56 +200,9 @@ func (c *Client) takeWaitingOpen(channel uint64) *waitingOpen {
 	return open
 }
 
-// dialController asks for a ticket, and caches the answer before it calls finish.
-// The misses of one connection for one key and token share a request.
-func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey, finish controllers.ReplyHandler) {
-	if pending := client.dials[key]; pending != nil && pending.token == client.session.token {
-		pending.waiters = append(pending.waiters, finish)
-		return
-	}
-	if refusal := client.checkRequest(now); refusal != nil {
-		finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
-		return
-	}
-	started := &dial{token: client.session.token, waiters: []controllers.ReplyHandler{finish}}
-	if client.dials == nil {
-		client.dials = map[dialKey]*dial{}
-	}
-	client.dials[key] = started
-	minIndex := max(client.session.minIndex, client.session.index)
-	requestedAt := now
-	t.pool.Call(now, controllers.Call{
-		Need: controllers.NeedDial, MinIndex: minIndex, Device: client.device,
-		Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Dial{Dial: &wirev1.DialRequest{
-			Device: client.device, Token: started.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding), MinIndex: minIndex,
-		}}},
-		Finish: func(now clock.Instant, answer *wirev1.ControllerMessage) {
-			if client.dials[key] == started {
-				delete(client.dials, key)
-			}
-			if len(client.dials) == 0 {
-				client.dials = nil
-			}
-			if client.isDetached {
-				return
-			}
-			if reply := answer.GetDial(); reply.GetTicket() != nil {
-				t.storeTicket(now, reply.Index, reply.Ticket, reply.Routes)
-				if stored := t.services.Get(ids.Service(reply.Ticket.ServiceId)); stored.isOvertaken(requestedAt) {
-					t.ticketRefreshes.Add(stored, now)
-				}
-				t.storeConfirmation(now, client, reply.Index, reply.Confirmation)
-				client.session.allowService(ids.Service(reply.Ticket.ServiceId))
-			}
-			for _, waiter := range started.waiters {
-				waiter(now, answer)
-			}
-		},
-	})
-}
-
 // openCircuit opens a circuit that policy allows, unless the device should choose another listener.
 func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *service, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
+	t.tickets.recordDial(now, granted)
 	target := t.findListener(granted, header.Binding)
 	_, isResumed := client.resumedBindings[header.Binding]
 	var refusal *apiv1.Error

@@ -317,10 +317,15 @@ func (t *Ingress) revokeCircuit(now clock.Instant, sender ids.Controller, comman
 		})
 		return
 	}
+	// An owner that is behind the circuit revokes only for a pending block. The router enforces those that have not ended.
+	if command.Index < revoked.index && (t.pool.HasEndedBlock(revoked.client.identity) || t.pool.HasEndedBlock(revoked.listener.host)) {
+		return
+	}
 	t.observer(Event{
 		Kind: EventCommandObeyed, Circuit: ids.Circuit{Ingress: t.Self, Incarnation: t.Incarnation, Sequence: sequence},
 		Controller: sender, Epoch: ids.Epoch(command.Epoch),
 	})
-	t.distrustCache(now, revoked)
+	t.invalidateSession(now, revoked.client)
+	t.tickets.requestAlternatives(now, revoked.listener.service)
 	t.abortCircuit(now, revoked, apierror.ToProto(reason.WithIndex(command.Index)))
 }

@@ -231,7 +231,7 @@ func (t *Ingress) setReachability(now clock.Instant, target *listener, state rea
 		if state == listenerReachable {
 			t.resumeCloses(now, target)
 		} else if previous == listenerReachable && t.findBestRank(target.service) >= unreachableRank {
-			t.refreshTicket(now, target)
+			t.tickets.requestAlternatives(now, target.service)
 		}
 	}
 	t.releaseOpens(now, target)

@@ -262,7 +262,7 @@ func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 			}
 			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: request}}
 		},
-		HandleReply: func(now clock.Instant, _ []*routeEntry, message *wirev1.ControllerMessage) uint64 {
+		HandleReply: func(now clock.Instant, _ []*routeEntry, _ *wirev1.RouterMessage, message *wirev1.ControllerMessage) uint64 {
 			if message.GetRoutes() == nil {
 				return 0
 			}

@@ -39,9 +39,8 @@ type session struct {
 	// services that a dial has allowed, and that the confirmation had no room for.
 	services      *serviceSet
 	extraServices map[ids.Service]struct{}
-	// denials holds what egresses have refused, until a controller that knows as much allows it.
-	// It stops an ingress that is behind from opening circuits through the listener's other egress.
-	denials map[ids.Binding]*apiv1.Error
+	// isComplete says that services had room for all.
+	isComplete bool
 	// isRequired says that the identity is staff.
 	isRequired bool
 	// timer enforces the session's expiry on open circuits. It is scheduled while the client has any.
@@ -68,13 +67,6 @@ func (s *session) allowService(service ids.Service) {
 		s.extraServices = map[ids.Service]struct{}{}
 	}
 	s.extraServices[service] = struct{}{}
-}
-
-func (s *session) recordDenial(binding ids.Binding, denial *apiv1.Error) {
-	if s.denials == nil || len(s.denials) >= maxBindingCount {
-		s.denials = map[ids.Binding]*apiv1.Error{}
-	}
-	s.denials[binding] = denial
 }
 
 // takeResolved lets one open use the answer to the Resolve before it, when the cache is off.
@@ -118,14 +110,17 @@ func (t *Ingress) storeConfirmation(now clock.Instant, client *Client, index uin
 		session.hasNewToken = false
 		t.Timers.Schedule(&session.timer, now.Add(t.measureRemainingLifetime(session)))
 	}
-	if index != session.index {
-		session.extraServices = nil
+	// A controller that is behind replaces no valid confirmation, and one at the same index shortens none.
+	isValid := session.services != nil && t.pool.ClusterTimeMs() < session.confirmedUntilMs
+	if !isValid || index > session.index {
+		t.recordDroppedServices(now, client, index, confirmation)
+		session.index, session.confirmedUntilMs, session.isRequired = index, confirmation.ExpiryMs, confirmation.RequiresSession
+		session.services, session.extraServices, session.isComplete = t.internServices(now, confirmation.ServiceIds), nil, confirmation.IsComplete
+		t.pool.Denials.Lift(controllers.Access{Party: client.getParty(), Router: t.Self}, index)
+	} else if index == session.index {
+		session.confirmedUntilMs = max(session.confirmedUntilMs, confirmation.ExpiryMs)
 	}
-	session.index = index
-	session.confirmedUntilMs = confirmation.ExpiryMs
-	session.isRequired = confirmation.RequiresSession
-	session.services = t.internServices(now, confirmation.ServiceIds)
-	if t.pool.IsOutdatedAnswer(index) {
+	if t.pool.IsOutdatedAnswer(session.index) {
 		t.sessionChecks.Defer(client)
 	} else if !session.hasNewToken {
 		t.sessionChecks.Remove(client)
@@ -142,7 +137,7 @@ func (t *Ingress) internServices(now clock.Instant, serviceIDs []uint32) *servic
 	if set == nil {
 		set = &serviceSet{key: string(key), serviceIDs: serviceIDs, usedAt: now}
 		t.serviceSets.Set(set.key, set)
-		t.retainServices(now, set)
+		t.tickets.retain(now, serviceIDs, !t.isCacheOff)
 	}
 	return set
 }
@@ -153,8 +148,10 @@ func (t *Ingress) newSessionBatcher() *controllers.Batcher[*Client] {
 		IsLive: func(client *Client) bool {
 			return !client.isDetached && (client.session.hasNewToken || client.session.services != nil)
 		},
-		NewRequest:  newConfirmRequest,
-		HandleReply: t.handleConfirmReply,
+		NewRequest: newConfirmRequest,
+		HandleReply: func(now clock.Instant, clients []*Client, _ *wirev1.RouterMessage, reply *wirev1.ControllerMessage) uint64 {
+			return t.handleConfirmReply(now, clients, reply)
+		},
 	})
 }
 
@@ -177,12 +174,17 @@ func (t *Ingress) handleConfirmReply(now clock.Instant, clients []*Client, messa
 	}
 	for index, verdict := range reply.Sessions {
 		client := clients[index]
-		switch {
+		switch code := apierror.Code(verdict.Error.GetCode()); {
 		case verdict.Confirmation != nil:
 			t.storeConfirmation(now, client, reply.Index, verdict.Confirmation)
-		case apierror.Code(verdict.Error.GetCode()) == apierror.StaleReplica:
+		case code == apierror.StaleReplica || code == apierror.Overloaded:
 			t.sessionChecks.Defer(client)
 		default:
+			// UNAUTHENTICATED may concern only the token.
+			if code == apierror.PermissionDenied || code == apierror.Unauthenticated && !client.session.hasNewToken {
+				isRouterDenial := verdict.Error.Reason == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
+				t.pool.Denials.Record(now, controllers.Access{Party: client.getParty(), Router: t.Self}, controllers.Denial{Index: reply.Index, IsRouterDenial: isRouterDenial})
+			}
 			// The next open asks a controller, which denies it or confirms the session again.
 			client.session.services = nil
 			client.session.hasNewToken = false
@@ -223,8 +225,21 @@ func (t *Ingress) recheckSessions(now clock.Instant, changes *wirev1.Changes) {
 	}
 }
 
-// distrustSession makes the client's next open ask a controller.
-func (t *Ingress) distrustSession(now clock.Instant, client *Client) {
+// sweepServiceSets keeps the tickets of each set that a session has, and deletes the other sets.
+func (t *Ingress) sweepServiceSets(now clock.Instant) {
+	for _, client := range t.clients.Values() {
+		if set := client.session.services; set != nil && set.usedAt != now {
+			set.usedAt = now
+			t.tickets.retain(now, set.serviceIDs, !t.isCacheOff)
+		}
+	}
+	for _, unused := range t.serviceSets.Select(func(set *serviceSet) bool { return set.usedAt != now }) {
+		t.serviceSets.Delete(unused.key)
+	}
+}
+
+// invalidateSession makes the client's next open ask a controller.
+func (t *Ingress) invalidateSession(now clock.Instant, client *Client) {
 	client.session.confirmedUntilMs = 0
 	t.sessionChecks.Add(client, now.Add(protocol.ReportInterval))
 }

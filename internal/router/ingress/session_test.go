@@ -69,7 +69,8 @@ func (f *fixture) announceTime(t *testing.T, timeMs int64) {
 // openFlaggedCircuit does what a controller's answer to a dial does, for a service with close_on_session_expiry.
 func (f *fixture) openFlaggedCircuit(sessionExpiryMs int64) {
 	listed := &wirev1.TicketListener{Binding: 1, Weight: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}
-	f.ingress.storeTicket(f.now, 1, &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}, nil)
+	ticket := &wirev1.Ticket{ServiceId: 1, CloseOnSessionExpiry: true, Listeners: []*wirev1.TicketListener{listed}}
+	f.ingress.tickets.store(f.now, f.ingress.tickets.getOrCreate(f.now, 1), &ticketAnswer{Ticket: ticket, index: 1})
 	f.ingress.storeConfirmation(f.now, f.client, 1, &wirev1.Confirmation{SessionExpiryMs: sessionExpiryMs})
 	f.ingress.addCircuit(f.now, f.client, f.ingress.listeners[1], 1)
 }

@@ -1,9 +1,7 @@
 package ingress
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -13,223 +11,289 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-const (
-	// maxPrefetchCount bounds the tickets that an ingress holds before it stops
-	// prefetching. A ticket has at most 17 listeners of about 300 bytes.
-	maxPrefetchCount   = 8192
-	maxTicketBatchSize = 256
-	// ticketRetention is how long a ticket outlives its last session and circuit.
-	ticketRetention = 5 * time.Minute
-)
+// maxListenerCount bounds the listeners of a ticket, of which one answer lists at most 17, and service.withdrawn.
+const maxListenerCount = 32
 
-// service is the cached ticket of one service. Times in ms are cluster time.
-type service struct {
-	id   ids.Service
-	name string
-	// index is the log index of the ticket, and 0 until the first arrives.
+// permission is what controllers have said about one listener. Its arrays are in the order of the listener's routes.key.
+type permission struct {
+	// index and expiryMs are those of the answer that issued statement.
+	index     uint64
+	expiryMs  int64
+	statement []byte
+	// passes has nil for an egress that the host may not use.
+	passes [2][]byte
+	// tags is as in TicketEgress.
+	tags [2]uint64
+	// isLost says that the egress has failed, or has withdrawn the listener.
+	isLost [2]bool
+}
+
+// ticketAnswer is one controller's answer about one service.
+type ticketAnswer struct {
+	*wirev1.Ticket
 	index uint64
-	// expiryMs is 0 for a ticket that must not be used.
-	expiryMs int64
-	// The ticket is refreshed after refreshMs, once a new one would expire after minNextExpiryMs.
-	refreshMs, minNextExpiryMs int64
-	presenceDigest             uint64
-	closesOnSessionExpiry      bool
-	statement                  serviceStatement
-	// announcedDigest is the last presence digest that a controller announced, at announcedAt.
-	announcedDigest uint64
-	announcedAt     clock.Instant
-	// listeners are those that the ticket lists.
-	listeners []*listener
-	// circuitCount includes the circuits to listeners that the ticket no longer lists.
-	circuitCount int
-	// usedAt is when the service was last found in a session.
-	usedAt clock.Instant
+	// verdicts has an entry, by protocol.HashTerminator, for each terminator that the request named.
+	verdicts map[uint64]wirev1.Verdict
 }
 
-// isOvertaken reports whether the ticket, which was requested at requestedAt, may be older than the last
-// announcement. A status can pass a reply, and no controller repeats an announcement.
-func (s *service) isOvertaken(requestedAt clock.Instant) bool {
-	return s.announcedAt > requestedAt && s.announcedDigest != s.presenceDigest
-}
-
-// retainServices marks the services of set as used, and prefetches those without a ticket.
-func (t *Ingress) retainServices(now clock.Instant, set *serviceSet) {
-	for _, id := range set.serviceIDs {
-		cached := t.services.Get(ids.Service(id))
-		if cached == nil && !t.isCacheOff && t.services.Len() < maxPrefetchCount {
-			cached = &service{id: ids.Service(id), announcedAt: t.uncachedChangeAt}
-			t.services.Set(cached.id, cached)
-			t.ticketRefreshes.Add(cached, now)
-		}
-		if cached != nil {
-			cached.usedAt = now
-		}
-	}
-}
-
-func (t *Ingress) newTicketBatcher() *controllers.Batcher[*service] {
-	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*service]{
-		Need: controllers.NeedDial, MaxSize: maxTicketBatchSize,
-		IsLive: func(cached *service) bool { return t.services.Get(cached.id) == cached },
-		NewRequest: func(services []*service) *wirev1.RouterMessage {
-			request := new(wirev1.TicketRequest)
-			for _, cached := range services {
-				request.ServiceIds = append(request.ServiceIds, uint32(cached.id))
-			}
-			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Tickets{Tickets: request}}
-		},
-		HandleReply: t.handleTicketReply,
-		IsOvertaken: (*service).isOvertaken,
-	})
-}
-
-func (t *Ingress) handleTicketReply(now clock.Instant, services []*service, message *wirev1.ControllerMessage) uint64 {
-	reply := message.GetTickets()
-	if reply == nil {
-		return 0
-	}
-	for _, cached := range services {
-		// A service that the reply omits does not exist at its index.
-		if reply.Index >= cached.index {
-			cached.expiryMs = 0
-			cached.refreshMs = math.MaxInt64
-		}
-	}
-	for _, ticket := range reply.Tickets {
-		if cached := t.services.Get(ids.Service(ticket.ServiceId)); cached != nil && cached.expiryMs == 0 {
-			t.storeTicket(now, reply.Index, ticket, nil)
-		} else if cached != nil {
-			t.ticketRefreshes.Defer(cached)
-		}
-	}
-	t.storeRoutes(now, reply.Routes, false)
-	return reply.Index
-}
-
-// storeTicket replaces the service's ticket. Circuits keep a listener that it no longer lists.
-func (t *Ingress) storeTicket(now clock.Instant, index uint64, ticket *wirev1.Ticket, routes []*wirev1.RouteEntry) {
-	cached := t.services.Get(ids.Service(ticket.ServiceId))
+// appendHeld appends the terminators of cached, which may be nil.
+func appendHeld(held []*wirev1.HeldTerminator, cached *service) []*wirev1.HeldTerminator {
 	if cached == nil {
-		cached = &service{id: ids.Service(ticket.ServiceId), usedAt: now, announcedAt: t.uncachedChangeAt}
-		t.services.Set(cached.id, cached)
+		return held
 	}
-	nowMs := t.pool.ClusterTimeMs()
-	lifetimeMs := max(1, ticket.ExpiryMs-nowMs)
-	cached.name = ticket.ServiceName
-	cached.index = index
-	cached.expiryMs = ticket.ExpiryMs
-	cached.refreshMs = nowMs + lifetimeMs/4 + t.Random.Int64N(1+lifetimeMs/5)
-	cached.minNextExpiryMs = ticket.ExpiryMs + lifetimeMs/10
-	cached.presenceDigest = ticket.PresenceDigest
-	cached.closesOnSessionExpiry = ticket.CloseOnSessionExpiry
-	t.servicesByName[cached.name] = cached
-	previous := cached.listeners
-	cached.listeners = make([]*listener, 0, len(ticket.Listeners))
-	for _, listed := range ticket.Listeners {
-		if stored := t.storeListener(now, cached, listed); stored != nil {
-			cached.listeners = append(cached.listeners, stored)
+	for _, listed := range cached.listeners {
+		access := &wirev1.Access{
+			ServiceId: uint32(cached.id), HostId: uint32(listed.host), HostKeyPrefix: listed.hostKeyPrefix, TerminatorId: listed.terminatorID, Index: listed.index,
+		}
+		for _, egress := range listed.listEgresses() {
+			held = append(held, &wirev1.HeldTerminator{Access: access, Binding: uint64(listed.binding), EgressId: uint32(egress)})
 		}
 	}
-	for _, old := range previous {
-		if !slices.Contains(cached.listeners, old) {
-			t.unlistListener(now, old)
+	return held
+}
+
+func indexVerdicts(held []*wirev1.HeldTerminator, verdicts []wirev1.Verdict) map[uint64]wirev1.Verdict {
+	byTerminator := make(map[uint64]wirev1.Verdict, len(held))
+	for index, terminator := range held {
+		var verdict wirev1.Verdict
+		if index < len(verdicts) {
+			verdict = verdicts[index]
+		}
+		byTerminator[protocol.HashTerminator(ids.Binding(terminator.Binding), ids.Router(terminator.EgressId))] = verdict
+	}
+	return byTerminator
+}
+
+func (a *ticketAnswer) findListed(binding ids.Binding) *wirev1.TicketListener {
+	if index := slices.IndexFunc(a.Listeners, func(listed *wirev1.TicketListener) bool { return ids.Binding(listed.Binding) == binding }); index >= 0 {
+		return a.Listeners[index]
+	}
+	return nil
+}
+
+// findVerdict returns VERDICT_UNKNOWN for a terminator that the ingress learned of after the request.
+func (a *ticketAnswer) findVerdict(binding ids.Binding, egress ids.Router) wirev1.Verdict {
+	if verdict, wasAsked := a.verdicts[protocol.HashTerminator(binding, egress)]; wasAsked {
+		return verdict
+	}
+	return wirev1.Verdict_VERDICT_UNKNOWN
+}
+
+func findEgress(listed *wirev1.TicketListener, id ids.Router) *wirev1.TicketEgress {
+	if index := slices.IndexFunc(listed.GetEgresses(), func(egress *wirev1.TicketEgress) bool { return ids.Router(egress.RouterId) == id }); index >= 0 {
+		return listed.Egresses[index]
+	}
+	return nil
+}
+
+// isUnheard reports whether the controller hears no egress of listed.
+func isUnheard(listed *wirev1.TicketListener) bool {
+	return !slices.ContainsFunc(listed.Egresses, func(egress *wirev1.TicketEgress) bool { return !egress.IsUnheard })
+}
+
+func (l *listener) listEgresses() []ids.Router {
+	if l.routes.key[1] == 0 {
+		return l.routes.key[:1]
+	}
+	return l.routes.key[:]
+}
+
+// mergeListeners removes a held listener only for a definite answer, or after its expiry.
+func (t *Ingress) mergeListeners(now clock.Instant, cached *service, answer *ticketAnswer) {
+	cached.isIncomplete = false
+	isKept, rankOffset := map[*listener]bool{}, uint32(retainedRank)
+	for _, held := range cached.listeners {
+		listed := answer.findListed(held.binding)
+		if t.applyVerdicts(now, held, listed, answer) && listed == nil && len(isKept)+len(answer.Listeners) < maxListenerCount {
+			isKept[held] = true
+		} else if listed != nil {
+			rankOffset = min(rankOffset, held.rank-min(held.rank, listed.Rank))
 		}
 	}
-	t.storeRoutes(now, routes, false)
-	t.storeServiceStatement(now, cached, index, ticket.ServiceStatement)
-	if t.pool.IsOutdatedAnswer(index) {
-		t.ticketRefreshes.Defer(cached)
+	// The answer ranks only what it lists, so its listeners stay behind a better one that it does not know.
+	if len(isKept) == 0 || rankOffset == retainedRank {
+		rankOffset = 0
 	}
+	for _, listed := range answer.Listeners {
+		if stored := t.storeListener(now, cached, listed, answer, rankOffset); stored != nil {
+			isKept[stored] = true
+		}
+	}
+	t.removeListeners(now, cached, func(held *listener) bool { return !isKept[held] || t.applyDenials(held) })
+	t.storeServiceStatement(now, cached, answer.index, answer.ServiceStatement)
 }
 
-// voidTicket makes the next open of the service ask a controller.
-func (t *Ingress) voidTicket(now clock.Instant, cached *service) {
-	cached.expiryMs = 0
-	t.ticketRefreshes.Add(cached, now.Add(protocol.ReportInterval))
-}
-
-func (t *Ingress) recheckTickets(now clock.Instant, changes *wirev1.Changes) {
-	for _, change := range changes.Presence {
-		cached := t.services.Get(ids.Service(change.ServiceId))
-		if cached == nil {
-			t.uncachedChangeAt = now
+// applyVerdicts reports whether held has an unexpired terminator about which answer knows nothing definite. listed may be nil.
+func (t *Ingress) applyVerdicts(now clock.Instant, held *listener, listed *wirev1.TicketListener, answer *ticketAnswer) (isUnknown bool) {
+	cached := held.service
+	for index, egress := range held.listEgresses() {
+		if findEgress(listed, egress) != nil {
 			continue
 		}
-		cached.announcedDigest = change.PresenceDigest
-		cached.announcedAt = now
-		if cached.presenceDigest != change.PresenceDigest {
-			t.ticketRefreshes.Add(cached, now)
+		switch answer.findVerdict(held.binding, egress) {
+		case wirev1.Verdict_VERDICT_UNKNOWN:
+			isUnknown = true
+			cached.isIncomplete = true
+		case wirev1.Verdict_VERDICT_LOST:
+			isUnknown = true
+			t.setLost(now, held, index, true)
+		case wirev1.Verdict_VERDICT_DENIED:
+			t.pool.Denials.Record(now, held.describeDenial(0), controllers.Denial{Index: answer.index})
+		case wirev1.Verdict_VERDICT_ROUTER_DENIED:
+			t.pool.Denials.Record(now, held.describeDenial(egress), controllers.Denial{Index: answer.index, IsRouterDenial: true})
+		default:
+			held.isLost[index] = true
+			cached.recordWithdrawal(protocol.HashTerminator(held.binding, egress))
 		}
 	}
-	recheck := func(cached *service) {
-		if cached != nil && (cached.index < changes.RevocationIndex || changes.RevocationIndex == 0) {
-			t.ticketRefreshes.Add(cached, now)
-		}
-	}
-	for _, id := range changes.Services {
-		recheck(t.services.Get(ids.Service(id)))
-	}
-	if !changes.Everything && changes.Lost == nil && len(changes.Identities)+len(changes.Routers) == 0 {
-		return
-	}
-	slices.Sort(changes.Identities)
-	isAffected := func(listed *listener) bool {
-		_, isHostNamed := slices.BinarySearch(changes.Identities, uint32(listed.host))
-		key := listed.routes.key
-		return isHostNamed || slices.Contains(changes.Routers, uint32(key[0])) || slices.Contains(changes.Routers, uint32(key[1]))
-	}
-	for _, cached := range t.services.Values() {
-		if changes.Everything || protocol.ContainsIndex(changes.Lost, cached.index) || slices.ContainsFunc(cached.listeners, isAffected) {
-			recheck(cached)
-		}
+	return isUnknown && t.pool.ClusterTimeMs() < held.expiryMs
+}
+
+func (s *service) recordWithdrawal(terminator uint64) {
+	if !slices.Contains(s.withdrawn, terminator) {
+		s.withdrawn = append(s.withdrawn[max(0, len(s.withdrawn)+1-maxListenerCount):], terminator)
 	}
 }
 
-// HandleConfig voids the tickets of controllers that are no longer members.
-func (t *Ingress) HandleConfig(now clock.Instant) {
-	hasUnknownIssuer := func(listed *listener) bool {
-		issuer, _, _ := token.ParsePass(listed.passes[0])
-		return t.pool.FindController(issuer) == nil
-	}
-	for _, cached := range t.services.Values() {
-		if slices.ContainsFunc(cached.listeners, hasUnknownIssuer) {
-			t.voidTicket(now, cached)
-		}
+// setLost retains a listener that has no other egress, and restores it with the first that returns.
+func (t *Ingress) setLost(now clock.Instant, target *listener, index int, isLost bool) {
+	if target.isLost[index] != isLost {
+		target.isLost[index] = isLost
+		t.setRetained(now, target, !slices.Contains(target.isLost[:len(target.listEgresses())], false))
 	}
 }
 
-// sweepCache refreshes the tickets that are due, and deletes what nothing uses.
-func (t *Ingress) sweepCache(now clock.Instant) {
-	for _, client := range t.clients.Values() {
-		if set := client.session.services; set != nil && set.usedAt != now {
-			set.usedAt = now
-			t.retainServices(now, set)
-		}
+func (t *Ingress) setRetained(now clock.Instant, target *listener, isRetained bool) {
+	if !target.isListed || target.isRetained != isRetained {
+		target.isListed, target.isRetained = true, isRetained
+		t.handleListingChange(now, target)
 	}
-	for _, unused := range t.serviceSets.Select(func(set *serviceSet) bool { return set.usedAt != now }) {
-		t.serviceSets.Delete(unused.key)
+}
+
+// storeListener returns nil for an entry that is invalid, or that only a controller which missed its end still lists.
+func (t *Ingress) storeListener(now clock.Instant, owner *service, listed *wirev1.TicketListener, answer *ticketAnswer, rankOffset uint32) *listener {
+	binding := ids.Binding(listed.Binding)
+	stored := t.listeners[binding]
+	isUnheard := isUnheard(listed)
+	isWithdrawn := isUnheard && !slices.ContainsFunc(listed.Egresses, func(egress *wirev1.TicketEgress) bool {
+		return !slices.Contains(owner.withdrawn, protocol.HashTerminator(binding, ids.Router(egress.RouterId)))
+	})
+	isHeld := stored != nil && stored.isListed
+	if len(listed.Egresses) == 0 || stored != nil && stored.service.id != owner.id || isWithdrawn && !isHeld {
+		return nil
 	}
-	for _, unused := range t.services.Select(func(cached *service) bool {
-		return cached.circuitCount == 0 && now.Sub(cached.usedAt) >= ticketRetention
-	}) {
-		t.deleteService(now, unused)
+	owner.isIncomplete = owner.isIncomplete || isUnheard && !listed.IsRetained
+	if stored == nil {
+		stored = &listener{binding: binding, host: ids.Identity(listed.HostId), hostKeyPrefix: listed.HostKeyPrefix, terminatorID: listed.TerminatorId}
+		stored.monitor.timer.Fire = func(now clock.Instant) { t.checkListener(now, stored) }
+		t.listeners[binding] = stored
+	}
+	stored.service = owner
+	t.storePermission(now, stored, listed, answer)
+	if answer.index >= stored.index {
+		stored.rank, stored.weight = min(listed.Rank+rankOffset, retainedRank-1), listed.Weight
+	}
+	if !isHeld {
+		owner.listeners = append(owner.listeners, stored)
+	}
+	// A controller that does not hear the listener cannot tell that it has returned.
+	t.setRetained(now, stored, listed.IsRetained || isHeld && isUnheard && stored.isRetained)
+	for _, egress := range listed.Egresses {
+		t.pool.Denials.Lift(stored.describeHost(ids.Router(egress.RouterId)), answer.index)
+	}
+	return stored
+}
+
+// storePermission keeps an egress that answer does not know, and a statement and passes that it would only shorten.
+func (t *Ingress) storePermission(now clock.Instant, stored *listener, listed *wirev1.TicketListener, answer *ticketAnswer) {
+	var key routeKey
+	for index, egress := range listed.Egresses[:min(len(listed.Egresses), len(key))] {
+		key[index] = ids.Router(egress.RouterId)
 	}
 	nowMs := t.pool.ClusterTimeMs()
-	nextExpiryMs := t.pool.Summarize().TicketExpiryMs
-	for _, cached := range t.services.Values() {
-		if nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs {
-			t.ticketRefreshes.Add(cached, now)
+	isValid := stored.isListed && nowMs < stored.expiryMs
+	if isValid && key[1] == 0 {
+		if other := slices.Index(stored.routes.key[:], key[0]); other >= 0 && stored.routes.key[1] != 0 {
+			_, expiresAt, _ := token.ParsePass(stored.passes[1-other])
+			if answer.findVerdict(stored.binding, stored.routes.key[1-other]) == wirev1.Verdict_VERDICT_UNKNOWN && nowMs < expiresAt.UnixMilli() {
+				key = stored.routes.key
+			}
+		}
+	}
+	isShorter := isValid && key == stored.routes.key && (answer.index < stored.index || answer.index == stored.index && answer.ExpiryMs < stored.expiryMs)
+	if previous := stored.routes; previous == nil || previous.key != key {
+		stored.routes = t.acquireRoutes(key, stored)
+		stored.permission = permission{}
+		stored.monitor.absentAt = [2]clock.Instant{}
+		if previous != nil {
+			t.releaseRoutes(previous, stored)
+			t.announceRoutes(now, stored)
+		}
+	}
+	if !isShorter {
+		stored.index, stored.expiryMs, stored.statement = answer.index, answer.ExpiryMs, listed.Statement
+	}
+	for index, id := range stored.listEgresses() {
+		egress := findEgress(listed, id)
+		if egress == nil {
+			continue
+		}
+		if !isShorter {
+			stored.passes[index] = egress.Pass
+		}
+		stored.tags[index], stored.isLost[index] = egress.Tag, listed.IsRetained || egress.IsUnheard && stored.isLost[index]
+		if listed.IsRetained {
+			// The listener is ranked last for now, so its return is news.
+			stored.tags[index] = 0
 		}
 	}
 }
 
-func (t *Ingress) deleteService(now clock.Instant, unused *service) {
-	for _, listed := range unused.listeners {
-		t.unlistListener(now, listed)
+func (t *Ingress) applyAnnouncement(now clock.Instant, cached *service, change *wirev1.ServiceChange) (isUsable, hasNews bool) {
+	knownCount := 0
+	for _, held := range cached.listeners {
+		for index, egress := range held.listEgresses() {
+			if slices.Contains(change.LiveTags, held.tags[index]) {
+				knownCount++
+				isUsable = isUsable || held.weight > 0 && t.isOffered(held)
+				t.setLost(now, held, index, false)
+			} else if slices.Contains(change.LostTerminators, protocol.HashTerminator(held.binding, egress)) {
+				t.setLost(now, held, index, true)
+			}
+		}
 	}
-	if t.servicesByName[unused.name] == unused {
-		delete(t.servicesByName, unused.name)
+	return isUsable, knownCount < len(change.LiveTags)
+}
+
+// removeListeners leaves a removed listener its circuits.
+func (t *Ingress) removeListeners(now clock.Instant, cached *service, isRemoved func(*listener) bool) {
+	var removed []*listener
+	cached.listeners = slices.DeleteFunc(cached.listeners, func(held *listener) bool {
+		if !isRemoved(held) {
+			return false
+		}
+		removed = append(removed, held)
+		return true
+	})
+	for _, held := range removed {
+		held.isListed, held.statement = false, nil
+		t.handleListingChange(now, held)
+		t.deleteListenerIfUnused(now, held)
 	}
-	t.services.Delete(unused.id)
-	t.ticketRefreshes.Remove(unused)
+}
+
+// HandleConfig voids the passes of controllers that are no longer members.
+func (t *Ingress) HandleConfig(now clock.Instant) {
+	hasUnknownIssuer := func(pass []byte) bool {
+		issuer, _, isWellFormed := token.ParsePass(pass)
+		return isWellFormed && t.pool.FindController(issuer) == nil
+	}
+	for _, cached := range t.tickets.byID.Values() {
+		for _, held := range cached.listeners {
+			if slices.ContainsFunc(held.passes[:], hasUnknownIssuer) {
+				held.expiryMs, cached.expiryMs = 0, 0
+				t.tickets.refreshes.Add(cached, now.Add(protocol.ReportInterval))
+			}
+		}
+	}
 }

@@ -96,7 +96,7 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 				t.Fatalf("request_count=%d after an outdated ticket, expected 1", len(s.requests))
 			}
 			s.answerRequest(0, newDigest)
-			if digest := s.ingress.services.Get(1).presenceDigest; digest != newDigest || len(s.requests) != 0 {
+			if digest := s.ingress.tickets.byID.Get(1).presenceDigest; digest != newDigest || len(s.requests) != 0 {
 				t.Errorf("digest=%d request_count=%d, expected %d and 0", digest, len(s.requests), newDigest)
 			}
 		})

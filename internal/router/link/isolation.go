@@ -17,9 +17,9 @@ func (t *Table) IsIsolated() bool {
 	return len(t.peers) > 0 && !slices.ContainsFunc(t.links.Values(), func(link *Link) bool { return link.isUp && t.IsNeighbor(link.peer) })
 }
 
-// IsCutOff reports whether this is an edge router that reaches neither a neighbor nor a controller. Only then
+// IsCutOff reports whether this is an edge router that reaches no neighbor. Only then
 // does it accept a direct link, for which a certificate suffices: the egress still verifies each open's pass.
-func (t *Table) IsCutOff() bool { return !t.isTransit && !t.hasController && t.IsIsolated() }
+func (t *Table) IsCutOff() bool { return !t.isTransit && t.IsIsolated() }
 
 // SetControllerAvailability is called at each heartbeat, and when hasController changes. It closes
 // the direct links protocol.CloseTimeout after the router's return, when their routes have been replaced.

@@ -75,6 +75,8 @@ func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn p
 	if isDirect := configured == nil && t.IsCutOff(); isDirect {
 		t.cutOffAt = now
 	} else if configured == nil || !bytes.Equal(configured.PublicKey, publicKey) {
+		// A router of the same site may have found their line cut first.
+		t.ProbeLinks(now)
 		return nil, fmt.Errorf("router_id=%d with this key is not a configured neighbor", peer)
 	}
 	if previous := t.links.Get(peer); previous != nil {

@@ -106,16 +106,16 @@ func (w *world) checkKnowledge(t *transfer) {
 // findPrecedent returns an earlier transfer that has left everything that t needs in the caches, or nil.
 func (w *world) findPrecedent(t *transfer) *transfer {
 	client := t.client.owner
+	// After the restart of a host, only a controller that hears its routers can tell which listeners are left.
+	if slices.ContainsFunc(w.listHosts(t.service), func(host *device) bool { return host.startCount > 1 }) {
+		return nil
+	}
 	for _, earlier := range w.transfers[:t.number] {
 		hasSucceeded := earlier.dialedAt != 0 && earlier.dialedAt < t.startedAt && earlier.dialError == nil
 		if w.isCacheOff || !hasSucceeded || earlier.client.owner != client || earlier.service != t.service || !w.isUnaffected(earlier) {
 			continue
 		}
-		// After a restart of any host, only a controller can tell the ingress which listeners are left.
-		hasNewHost := slices.ContainsFunc(w.listHosts(t.service), func(host *device) bool {
-			return host.startedAt.Add(informedBound) > earlier.startedAt && host.startCount > 1
-		})
-		if !hasNewHost && earlier.ingressChangeCount == client.machine.Stats().IngressChanges {
+		if earlier.ingressChangeCount == client.machine.Stats().IngressChanges {
 			return earlier
 		}
 	}

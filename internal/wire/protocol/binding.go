@@ -14,3 +14,8 @@ func DeriveBinding(hostKey, handshakeKey []byte) ids.Binding {
 	digest := sha256.Sum256(append(append([]byte("holdfast binding v2\x00"), hostKey...), handshakeKey...))
 	return ids.Binding(binary.BigEndian.Uint64(digest[:]) | 1)
 }
+
+// HashTerminator identifies the listener with binding at one egress.
+func HashTerminator(binding ids.Binding, egress ids.Router) uint64 {
+	return uint64(binding) + HashCircuit(uint64(egress))
+}

@@ -40,6 +40,8 @@ const (
 	Verdict_VERDICT_DENIED Verdict = 2
 	// The host may not use the egress.
 	Verdict_VERDICT_ROUTER_DENIED Verdict = 3
+	// As UNKNOWN, and the egress's neighbors have lost their links to it.
+	Verdict_VERDICT_LOST Verdict = 4
 )
 
 // Enum value maps for Verdict.
@@ -49,12 +51,14 @@ var (
 		1: "VERDICT_UNKNOWN",
 		2: "VERDICT_DENIED",
 		3: "VERDICT_ROUTER_DENIED",
+		4: "VERDICT_LOST",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED":   0,
 		"VERDICT_UNKNOWN":       1,
 		"VERDICT_DENIED":        2,
 		"VERDICT_ROUTER_DENIED": 3,
+		"VERDICT_LOST":          4,
 	}
 )
 
@@ -992,7 +996,7 @@ type Status struct {
 	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
 	// Present while the controller is overloaded. Its level is for each router.
 	Load *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
-	// Equal at controllers that hear the same routers, and so know of the same listeners and links. 0 if unknown.
+	// Equal at controllers that hear the same routers, and so know of the same listeners and links.
 	HeardDigest   uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1438,9 +1442,11 @@ type ServiceChange struct {
 	// As in Ticket.
 	PresenceDigest uint64 `protobuf:"fixed64,2,opt,name=presence_digest,json=presenceDigest,proto3" json:"presence_digest,omitempty"`
 	// The TicketEgress.tag of each terminator whose router is live. Empty if there are none, or too many.
-	LiveTags      []uint64 `protobuf:"fixed64,60,rep,packed,name=live_tags,json=liveTags,proto3" json:"live_tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveTags []uint64 `protobuf:"fixed64,60,rep,packed,name=live_tags,json=liveTags,proto3" json:"live_tags,omitempty"`
+	// The protocol.HashTerminator of each terminator that its router has withdrawn, or whose router has failed.
+	LostTerminators []uint64 `protobuf:"fixed64,61,rep,packed,name=lost_terminators,json=lostTerminators,proto3" json:"lost_terminators,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceChange) Reset() {
@@ -1490,6 +1496,13 @@ func (x *ServiceChange) GetPresenceDigest() uint64 {
 func (x *ServiceChange) GetLiveTags() []uint64 {
 	if x != nil {
 		return x.LiveTags
+	}
+	return nil
+}
+
+func (x *ServiceChange) GetLostTerminators() []uint64 {
+	if x != nil {
+		return x.LostTerminators
 	}
 	return nil
 }
@@ -2850,6 +2863,8 @@ type Confirmation struct {
 	ServiceIds []uint32 `protobuf:"varint,3,rep,packed,name=service_ids,json=serviceIds,proto3" json:"service_ids,omitempty"`
 	// Whether the identity is staff, and so has nothing without a session.
 	RequiresSession bool `protobuf:"varint,4,opt,name=requires_session,json=requiresSession,proto3" json:"requires_session,omitempty"`
+	// Whether service_ids omits no service that the identity may dial.
+	IsComplete bool `protobuf:"varint,60,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// An encoded Signed AttributeStatement, while a valid token may hold an attribute that the identity has lost.
 	AttributeStatement []byte `protobuf:"bytes,40,opt,name=attribute_statement,json=attributeStatement,proto3" json:"attribute_statement,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -2910,6 +2925,13 @@ func (x *Confirmation) GetServiceIds() []uint32 {
 func (x *Confirmation) GetRequiresSession() bool {
 	if x != nil {
 		return x.RequiresSession
+	}
+	return false
+}
+
+func (x *Confirmation) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
 	}
 	return false
 }
@@ -3600,7 +3622,7 @@ func (x *DialRequest) GetHeld() []*HeldTerminator {
 	return nil
 }
 
-// DialReply has a ticket with a reachable listener. Otherwise the answer is NO_TERMINATOR or NO_PATH.
+// DialReply has a ticket with a reachable listener, or leaves one that the ingress holds. Otherwise the answer is NO_TERMINATOR or NO_PATH.
 type DialReply struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Index        uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
@@ -5234,12 +5256,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"IndexRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"t\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\x9f\x01\n" +
 	"\rServiceChange\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12'\n" +
 	"\x0fpresence_digest\x18\x02 \x01(\x06R\x0epresenceDigest\x12\x1b\n" +
-	"\tlive_tags\x18< \x03(\x06R\bliveTags\"R\n" +
+	"\tlive_tags\x18< \x03(\x06R\bliveTags\x12)\n" +
+	"\x10lost_terminators\x18= \x03(\x06R\x0flostTerminators\"R\n" +
 	"\x11RouterIncarnation\x12\x1b\n" +
 	"\trouter_id\x18\x01 \x01(\rR\brouterId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x8d\x01\n" +
@@ -5364,13 +5387,15 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\akey_set\x18\t \x01(\v2!.holdfast.wire.v1.CertifiedKeySetR\x06keySet\x12B\n" +
 	"\fconfirmation\x18\n" +
 	" \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x12\x16\n" +
-	"\x06grants\x18< \x03(\fR\x06grants\"\xd4\x01\n" +
+	"\x06grants\x18< \x03(\fR\x06grants\"\xf5\x01\n" +
 	"\fConfirmation\x12*\n" +
 	"\x11session_expiry_ms\x18\x01 \x01(\x03R\x0fsessionExpiryMs\x12\x1b\n" +
 	"\texpiry_ms\x18\x02 \x01(\x03R\bexpiryMs\x12\x1f\n" +
 	"\vservice_ids\x18\x03 \x03(\rR\n" +
 	"serviceIds\x12)\n" +
-	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\x12/\n" +
+	"\x10requires_session\x18\x04 \x01(\bR\x0frequiresSession\x12\x1f\n" +
+	"\vis_complete\x18< \x01(\bR\n" +
+	"isComplete\x12/\n" +
 	"\x13attribute_statement\x18( \x01(\fR\x12attributeStatement\"L\n" +
 	"\x0eConfirmRequest\x12:\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1e.holdfast.wire.v1.SessionCheckR\bsessions\"s\n" +
@@ -5544,12 +5569,13 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12\x14\n" +
-	"\x05roots\x18\x02 \x03(\fR\x05roots*f\n" +
+	"\x05roots\x18\x02 \x03(\fR\x05roots*x\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_UNKNOWN\x10\x01\x12\x12\n" +
 	"\x0eVERDICT_DENIED\x10\x02\x12\x19\n" +
-	"\x15VERDICT_ROUTER_DENIED\x10\x03BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\x15VERDICT_ROUTER_DENIED\x10\x03\x12\x10\n" +
+	"\fVERDICT_LOST\x10\x04BDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_control_proto_rawDescOnce sync.Once

@@ -597,6 +597,11 @@ func (m *ServiceChange) CloneVT() *ServiceChange {
 		copy(tmpContainer, rhs)
 		r.LiveTags = tmpContainer
 	}
+	if rhs := m.LostTerminators; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostTerminators = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1082,6 +1087,7 @@ func (m *Confirmation) CloneVT() *Confirmation {
 	r.SessionExpiryMs = m.SessionExpiryMs
 	r.ExpiryMs = m.ExpiryMs
 	r.RequiresSession = m.RequiresSession
+	r.IsComplete = m.IsComplete
 	if rhs := m.ServiceIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3278,6 +3284,15 @@ func (this *ServiceChange) EqualVT(that *ServiceChange) bool {
 			return false
 		}
 	}
+	if len(this.LostTerminators) != len(that.LostTerminators) {
+		return false
+	}
+	for i, vx := range this.LostTerminators {
+		vy := that.LostTerminators[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3975,6 +3990,9 @@ func (this *Confirmation) EqualVT(that *Confirmation) bool {
 		return false
 	}
 	if string(this.AttributeStatement) != string(that.AttributeStatement) {
+		return false
+	}
+	if this.IsComplete != that.IsComplete {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6857,6 +6875,17 @@ func (m *ServiceChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostTerminators) > 0 {
+		for iNdEx := len(m.LostTerminators) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostTerminators[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostTerminators)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.LiveTags) > 0 {
 		for iNdEx := len(m.LiveTags) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -8130,6 +8159,18 @@ func (m *Confirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.AttributeStatement) > 0 {
 		i -= len(m.AttributeStatement)
@@ -11144,6 +11185,9 @@ func (m *ServiceChange) SizeVT() (n int) {
 	if len(m.LiveTags) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LiveTags)*8)) + len(m.LiveTags)*8
 	}
+	if len(m.LostTerminators) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LostTerminators)*8)) + len(m.LostTerminators)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11671,6 +11715,9 @@ func (m *Confirmation) SizeVT() (n int) {
 	l = len(m.AttributeStatement)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsComplete {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15972,6 +16019,58 @@ func (m *ServiceChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LiveTags", wireType)
 			}
+		case 61:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LostTerminators = append(m.LostTerminators, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LostTerminators) == 0 {
+					m.LostTerminators = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LostTerminators = append(m.LostTerminators, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTerminators", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19465,6 +19564,26 @@ func (m *Confirmation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.AttributeStatement = []byte{}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,203 @@
+package controllers
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/fairtable"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// denialRetention outlasts the lease of every controller that lacks a denial, and whatever it has issued.
+	denialRetention     = protocol.KeySetLifetime
+	denialSweepInterval = time.Minute
+	// maxDenialCount bounds a DenialTable. Past it, the identity with the most entries loses one.
+	maxDenialCount = 1 << 17
+	// maxServiceNameSize is more than any valid name has.
+	maxServiceNameSize = 256
+)
+
+// Party is one end of a circuit. Identity is 0 for a terminator that a router hosts.
+type Party struct {
+	Identity  ids.Identity
+	KeyPrefix uint64
+}
+
+// Access is what one party needs. A zero field is not part of the question.
+type Access struct {
+	Party
+	// IsHost says that the party binds the service. Otherwise it dials.
+	IsHost      bool
+	Service     ids.Service
+	ServiceName string
+	// Router is the party's own: the ingress of a client, or the egress of a host.
+	Router  ids.Router
+	Binding ids.Binding
+}
+
+// listKeys returns the keys under which a denial of a may be held.
+func (a *Access) listKeys() [7]Access {
+	return [...]Access{
+		{Party: Party{Identity: a.Identity}},
+		{Service: a.Service},
+		{Party: a.Party, IsHost: a.IsHost, Service: a.Service},
+		{Party: a.Party, IsHost: a.IsHost, ServiceName: a.ServiceName},
+		{Party: a.Party, IsHost: a.IsHost, Binding: a.Binding},
+		{Router: a.Router},
+		{Party: a.Party, Router: a.Router},
+	}
+}
+
+// Denial is a controller's definite answer. The zero Denial is none.
+type Denial struct {
+	Index uint64
+	// IsRouterDenial says that only the use of Access.Router is denied.
+	IsRouterDenial bool
+}
+
+// NewError returns the refusal of a request.
+func (d Denial) NewError() *apiv1.Error {
+	err := &apierror.Error{Code: apierror.PermissionDenied, Message: "access was revoked", Index: d.Index}
+	if d.IsRouterDenial {
+		err.Message, err.Reason = "the use of this router was revoked", apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN
+	}
+	return apierror.ToProto(err)
+}
+
+// NewCloseReason returns the error that ends a circuit.
+func (d Denial) NewCloseReason() *apiv1.Error {
+	if d.IsRouterDenial {
+		return apierror.ToProto(apierror.New(apierror.CircuitLost, "the use of a router of the circuit was revoked").WithIndex(d.Index))
+	}
+	return d.NewError()
+}
+
+type denialEntry struct {
+	Denial
+	// validKeyPrefix is the one key of a denied identity to which the entry does not apply, or 0.
+	validKeyPrefix uint64
+	expiresAt      clock.Instant
+}
+
+// DenialTable remembers definite denials, so that a controller which is behind them cannot allow again.
+type DenialTable struct {
+	// entries has the source 0 for a subject that a controller has announced, and otherwise the refused identity.
+	entries *fairtable.Table[ids.Identity, Access, denialEntry]
+	// latestIndex is the greatest index of any entry.
+	latestIndex uint64
+	nextSweepAt clock.Instant
+}
+
+// Record remembers a refusal. refused must have a Party and one of Service, ServiceName, Router and Binding.
+func (t *DenialTable) Record(now clock.Instant, refused Access, denial Denial) {
+	if len(refused.ServiceName) <= maxServiceNameSize {
+		t.put(refused.Identity, refused, denialEntry{Denial: denial, expiresAt: now.Add(denialRetention)})
+	}
+}
+
+// recordSubjects remembers the subjects that have no access at index.
+func (t *DenialTable) recordSubjects(now clock.Instant, index uint64, denials []*wirev1.Denial) {
+	for _, denial := range denials {
+		subject := Access{Party: Party{Identity: ids.Identity(denial.IdentityId)}, Service: ids.Service(denial.ServiceId), Router: ids.Router(denial.RouterId)}
+		t.put(0, subject, denialEntry{Denial{index, denial.RouterId != 0}, denial.ValidKeyPrefix, now.Add(denialRetention)})
+	}
+}
+
+func (t *DenialTable) put(source ids.Identity, key Access, entry denialEntry) {
+	if known, _ := t.entries.Get(key); entry.Index > known.Index && key != (Access{}) {
+		t.entries.Remove(key)
+		t.entries.Add(source, key, entry)
+		t.latestIndex = max(t.latestIndex, entry.Index)
+	}
+}
+
+// Find returns the denial that overrides an allow of access from allowedIndex, if there is one.
+func (t *DenialTable) Find(access Access, allowedIndex uint64) (denial Denial, isDenied bool) {
+	if allowedIndex >= t.latestIndex {
+		return Denial{}, false
+	}
+	for _, key := range access.listKeys() {
+		entry, _ := t.entries.Get(key)
+		if entry.Index > allowedIndex && (entry.validKeyPrefix == 0 || entry.validKeyPrefix != access.KeyPrefix) {
+			return entry.Denial, true
+		}
+	}
+	return Denial{}, false
+}
+
+// Lift ends the denials of access that a controller's allow at index has followed.
+func (t *DenialTable) Lift(access Access, index uint64) {
+	if t.entries.Len() == 0 {
+		return
+	}
+	for position, key := range access.listKeys() {
+		entry, isKnown := t.entries.Get(key)
+		if !isKnown || entry.Index > index || entry.validKeyPrefix != 0 && entry.validKeyPrefix == access.KeyPrefix {
+			continue
+		}
+		t.entries.Remove(key)
+		// The other keys of the identity stay denied.
+		if isIdentity := position == 0; isIdentity {
+			entry.validKeyPrefix = access.KeyPrefix
+			t.entries.Add(0, key, entry)
+		}
+	}
+}
+
+// Forget ends one denial of Record, whatever its index.
+func (t *DenialTable) Forget(refused Access) { t.entries.Remove(refused) }
+
+func (t *DenialTable) removeExpired(now clock.Instant) {
+	if now < t.nextSweepAt {
+		return
+	}
+	t.nextSweepAt = now.Add(denialSweepInterval)
+	var expired []Access
+	t.latestIndex = 0
+	for key, entry := range t.entries.All() {
+		if now >= entry.expiresAt {
+			expired = append(expired, key)
+		} else {
+			t.latestIndex = max(t.latestIndex, entry.Index)
+		}
+	}
+	for _, key := range expired {
+		t.entries.Remove(key)
+	}
+}
+
+// screenReply returns the reply to a device's login, dial or bind, or the denial that overrides it. It remembers a refusal.
+func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.ControllerMessage) *wirev1.ControllerMessage {
+	dial, bind := request.Request.GetDial(), request.Request.GetBind()
+	if dial == nil && bind == nil && request.Request.GetLogin() == nil {
+		return reply
+	}
+	access := Access{
+		Party: Party{ids.Identity(request.Device.GetIdentityId()), token.KeyPrefix(request.Device.GetPublicKey())}, IsHost: bind != nil,
+		Service: ids.Service(dial.GetServiceId()), ServiceName: cmp.Or(dial.GetService(), bind.GetService()),
+	}
+	switch refusal := reply.GetError(); {
+	case refusal.GetReason() == apiv1.ErrorReason_ERROR_REASON_ROUTER_FORBIDDEN:
+		p.Denials.Record(now, Access{Party: access.Party, Router: p.Self}, Denial{refusal.Index, true})
+	case apierror.Code(refusal.GetCode()) == apierror.PermissionDenied && (access.Service != 0 || access.ServiceName != ""):
+		p.Denials.Record(now, access, Denial{Index: refusal.Index})
+	case refusal == nil && reply != nil:
+		ticket := reply.GetDial().GetTicket()
+		access.Router = p.Self
+		access.Service = ids.Service(cmp.Or(ticket.GetServiceId(), reply.GetBind().GetServiceId()))
+		access.ServiceName = cmp.Or(access.ServiceName, ticket.GetServiceName())
+		index := max(reply.GetLogin().GetIndex(), reply.GetDial().GetIndex(), reply.GetBind().GetIndex())
+		if denial, isDenied := p.Denials.Find(access, index); isDenied {
+			return NewErrorReply(denial.NewError())
+		}
+		p.Denials.Lift(access, index)
+	}
+	return reply
+}

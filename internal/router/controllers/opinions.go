@@ -1,0 +1,30 @@
+package controllers
+
+import "slices"
+
+// Opinions holds the controllers that have answered one question about listeners. The zero value has none.
+// An answer depends on which routers a controller hears, so only one that hears others can add to it.
+type Opinions struct {
+	sources []opinionSource
+}
+
+type opinionSource struct {
+	session     *Session
+	heardDigest uint64
+}
+
+func (o *Opinions) add(session *Session) {
+	o.sources = append(o.sources, opinionSource{session, session.status.GetHeardDigest()})
+}
+
+// covers reports whether candidate would only repeat an answer.
+func (o *Opinions) covers(candidate *Session) bool {
+	return slices.ContainsFunc(o.sources, func(source opinionSource) bool {
+		return source.session == candidate || source.heardDigest == candidate.status.GetHeardDigest()
+	})
+}
+
+// HasOtherOpinion reports whether a controller that answers promptly may know of listeners that those of asked do not.
+func (p *Pool) HasOtherOpinion(asked *Opinions) bool {
+	return p.hasResponsive(func(other *Session) bool { return other.status.CanDial && !other.isOverdue() && !asked.covers(other) })
+}

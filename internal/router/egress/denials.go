@@ -1,0 +1,51 @@
+package egress
+
+import (
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+)
+
+func (t *terminator) describeHost() controllers.Access {
+	party := controllers.Party{Identity: ids.Identity(t.presence.HostId), KeyPrefix: token.KeyPrefix(t.presence.HostKey)}
+	return controllers.Access{Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId)}
+}
+
+func (a *access) describeClient() controllers.Access {
+	return controllers.Access{Party: controllers.Party{Identity: a.identity, KeyPrefix: a.keyPrefix}, Service: ids.Service(a.terminator.presence.ServiceId), Router: a.ingress}
+}
+
+// applyKnownDenial denies entry if the router remembers a denial that is newer than its last verdict and its
+// claim. It reports whether it did. Only a verdict that is as new allows the access again.
+func (e *Egress) applyKnownDenial(entry *access) bool {
+	if entry.denial != nil {
+		return false
+	}
+	denial, isDenied := e.pool.Denials.Find(entry.describeClient(), max(entry.checkedIndex, entry.claimedIndex))
+	if isDenied {
+		entry.checkedIndex = denial.Index
+		denial.Index = max(denial.Index, entry.floor)
+		entry.denial = denial.NewCloseReason()
+	}
+	return isDenied
+}
+
+// enforceHostDenial withdraws bound if a controller has denied it, which no other controller may know of.
+// Only the configuration removes a terminator that the router hosts.
+func (e *Egress) enforceHostDenial(now clock.Instant, bound *terminator) {
+	if denial, isDenied := e.pool.Denials.Find(bound.describeHost(), bound.own.checkedIndex); isDenied && bound.presence.HostId != 0 {
+		e.withdrawTerminator(now, bound, denial.NewError())
+	}
+}
+
+// recordHostDenial keeps a controller that is behind index from binding the host again.
+func (e *Egress) recordHostDenial(now clock.Instant, bound *terminator, denial controllers.Denial) {
+	refused := bound.describeHost()
+	if denial.IsRouterDenial {
+		refused = controllers.Access{Party: refused.Party, Router: e.Self}
+	}
+	if refused.Identity != 0 {
+		e.pool.Denials.Record(now, refused, denial)
+	}
+}
