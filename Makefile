@@ -29,7 +29,6 @@ demo: build
 test:
 	go list -race -test -export ./... > /dev/null
 	go test -race -count 1 -p 2 -timeout 30m $$(go list ./... | grep -v -e /test/promises -e /sim/dataplane)
-	go test -count 1 -run '^TestStreamsSurviveFaults$$' ./sdk
 	go test -count 1 ./internal/sim/dataplane
 	go test -race -count 1 -timeout 30m -skip '^TestPromises$$' ./test/promises
 	go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises

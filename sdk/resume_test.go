@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -19,15 +18,34 @@ func (c *cluster) drainRouter(name string) {
 	c.ApplyTransaction(store.Put(&apiv1.Router{Name: name, Region: "east", Uplinks: transitNames, Draining: new(true)}))
 }
 
-func hasRaceDetector() bool {
-	info, isKnown := debug.ReadBuildInfo()
-	return isKnown && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+// recoveryBound is below every keepalive and audit, so only the failover itself can meet it. The
+// seeded simulation asserts the exact times. The longest fault here lasts 4 s.
+const recoveryBound = 7 * time.Second
+
+func (c *cluster) expectRecovery(description string, elapsed time.Duration) {
+	c.Helper()
+	if c.Logf("%s: %s", description, elapsed); elapsed > recoveryBound {
+		c.Errorf("%s: %s, expected at most %s", description, elapsed, recoveryBound)
+	}
+}
+
+// gapReader records the longest wait for data.
+type gapReader struct {
+	io.Reader
+	longestGap time.Duration
+}
+
+func (r *gapReader) Read(buffer []byte) (int, error) {
+	start := time.Now()
+	size, err := r.Reader.Read(buffer)
+	r.longestGap = max(r.longestGap, time.Since(start))
+	return size, err
 }
 
 // TestStreamsSurviveFaults injects one fault while data flows in both directions
-// of one stream and another stream is idle. Its cases run in parallel, except under the race detector:
-// there, simultaneous bulk transfers spend most of their time in page faults of the detector's memory.
+// of one stream and another stream is idle.
 func TestStreamsSurviveFaults(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*cluster, *sdk.Client, *sdk.Conn){
 		"ingress killed": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.killNode("edge-1") },
 		"ingress silent": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.addFault(faultnet.Cut, "edge-1", 0) },
@@ -60,9 +78,7 @@ func TestStreamsSurviveFaults(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if !hasRaceDetector() {
-				t.Parallel()
-			}
+			t.Parallel()
 			c := startCluster(t, clusterOptions{roundTrip: 2 * time.Millisecond})
 			server := c.startEchoServer("host", "edge-3", "edge-4")
 			device := c.newClient("device", sdk.WithRouters("edge-1", "edge-2"))
@@ -77,14 +93,16 @@ func TestStreamsSurviveFaults(t *testing.T) {
 			}()
 			c.expectData(busy, string(sent[:100_000]))
 			inject(c, device, busy)
-			start := time.Now()
-			received, err := io.ReadAll(busy)
+			reader := &gapReader{Reader: busy}
+			received, err := io.ReadAll(reader)
 			if err != nil || !bytes.Equal(received, sent[100_000:]) {
 				t.Fatalf("received %d of %d bytes, error=%v", len(received), len(sent)-100_000, err)
 			}
-			t.Logf("the rest arrived in %s", time.Since(start))
+			c.expectRecovery("longest gap of the busy stream", reader.longestGap)
+			start := time.Now()
 			_, _ = idle.Write([]byte("still open"))
 			c.expectData(idle, "still open")
+			c.expectRecovery("first echo of the idle stream", time.Since(start))
 			if count := server.acceptCount.Load(); count != 2 {
 				t.Errorf("accept_count=%d, expected 2", count)
 			}
@@ -101,7 +119,7 @@ func TestIdleReaderResumes(t *testing.T) {
 	start := time.Now()
 	_, _ = accepted.Write([]byte("push"))
 	c.expectData(dialed, "push")
-	t.Logf("delivered after %s", time.Since(start))
+	c.expectRecovery("first message", time.Since(start))
 }
 
 func TestEgressFailsDuringOpen(t *testing.T) {
@@ -139,7 +157,7 @@ func TestEgressFailsDuringOpen(t *testing.T) {
 			for range dialCount {
 				slowest = max(slowest, <-durations)
 			}
-			t.Logf("slowest first byte: %s", slowest)
+			c.expectRecovery("slowest first byte", slowest)
 			if count := server.acceptCount.Load(); count != dialCount+1 {
 				t.Errorf("accept_count=%d, expected %d", count, dialCount+1)
 			}

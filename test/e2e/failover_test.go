@@ -27,8 +27,8 @@ func (c *cluster) waitForCircuit(description string, accept func(listItem) bool)
 
 func (c *cluster) waitForTransitCircuit() listItem {
 	c.t.Helper()
-	return c.waitForCircuit("the circuit crosses one transit router", func(circuit listItem) bool {
-		return circuit.Service == "wms" && len(circuit.Path) == 3 && circuit.Path[0] == "edge-1" && circuit.Path[2] == "edge-2"
+	return c.waitForCircuit("the circuit crosses a transit router", func(circuit listItem) bool {
+		return circuit.Service == "wms" && len(circuit.Path) >= 3 && circuit.Path[0] == "edge-1" && circuit.Path[len(circuit.Path)-1] == "edge-2"
 	})
 }
 

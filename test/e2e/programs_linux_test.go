@@ -136,14 +136,14 @@ func TestUnmodifiedProgramsSurviveSilentRouterWithoutQuorum(t *testing.T) {
 		var circuit listItem
 		waitUntil(t, convergenceTimeout, "a circuit shows its path", func() error {
 			for _, candidate := range s.listItems("circuits") {
-				if candidate.Service == "lan" && len(candidate.Path) == 3 {
+				if candidate.Service == "lan" && len(candidate.Path) >= 3 {
 					circuit = candidate
 					return nil
 				}
 			}
-			return errors.New("no circuit to lan has three routers")
+			return errors.New("no circuit to lan crosses a transit router")
 		})
-		router := s.findNode(circuit.Path[position])
+		router := s.findNode(circuit.Path[[]int{0, 1, len(circuit.Path) - 1}[position]])
 		router.pause()
 		pausedAt := time.Now()
 		requireNoError(t, errors.Join(s.checkPrograms(), checkSessions()))
