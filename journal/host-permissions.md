@@ -24,7 +24,7 @@ acknowledged: one more small frame each way for each ingress, listener and ticke
 I first skipped statements with no ranges, to save that. But the index then did not advance, and a stale controller could have brought removed ranges back.
 
 A router's own terminators take their ranges from its configuration, which has no expiry. The pass of each open has one, and that ticket's statement precedes it.
-A statement of more than 36 KiB, which takes over 140 addresses of the greatest length, is not passed on. Its host has only its own bind and that expiry.
+A statement of more than 64 KiB, which takes about 250 addresses of the greatest length, is not passed on. Its host has only its own bind and that expiry.
 
 ## The target
 
@@ -44,6 +44,7 @@ Confirmations and revalidations carry it for 20 minutes after a loss, so either 
 Only streams whose application has read the attribute are reset: any other is still allowed, and P5 keeps it. The mask of what was read first went into the stream, which broke its size test by 8 bytes.
 It fits in the padding of `Conn`.
 
-The index of the loss is not replicated, like the rest of the revocation history, so a controller that loads a snapshot lacks it. Signing for every identity after each such start was the alternative.
+The index of the loss is not replicated, like the rest of the revocation history, so a controller that loads a snapshot lacks it. It makes up for that by comparing each token that it verifies with the identity.
+Only an egress presents no token. Signing for every identity after each such start would have covered that too, for 300,000 signatures.
 
 Measured with real processes and one connect a second: only the connect right after the write reached the removed port, or presented the attribute.

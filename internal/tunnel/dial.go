@@ -25,9 +25,9 @@ const (
 // datagram boundaries, and its Write drops a datagram instead of blocking.
 type DialFunc func(ctx context.Context, network string, route address.Route) (net.Conn, error)
 
-// DialWithTimeout calls dial with DialTimeout. It dials again after a rejection with a retry delay,
+// dialWithTimeout calls dial with DialTimeout. It dials again after a rejection with a retry delay,
 // which a host gives while it is still connecting.
-func (dial DialFunc) DialWithTimeout(ctx context.Context, network string, route address.Route) (net.Conn, error) {
+func (dial DialFunc) dialWithTimeout(ctx context.Context, network string, route address.Route) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
 	for {
@@ -44,10 +44,10 @@ func (dial DialFunc) DialWithTimeout(ctx context.Context, network string, route 
 	}
 }
 
-// DialFor is DialWithTimeout on behalf of client. It logs a success for a client on another machine, which
+// DialFor is dialWithTimeout on behalf of client. It logs a success for a client on another machine, which
 // acts as this machine's identity, and which neither routers nor the host can know.
 func (dial DialFunc) DialFor(ctx context.Context, client netip.AddrPort, network string, route address.Route, logger *slog.Logger) (net.Conn, error) {
-	conn, err := dial.DialWithTimeout(ctx, network, route)
+	conn, err := dial.dialWithTimeout(ctx, network, route)
 	if err == nil && !isLocalAddress(client.Addr()) {
 		logger.Info("connected for another machine", "client", client.String(), "service", route.Service, "network", network, "destination", route.Destination.String())
 	}

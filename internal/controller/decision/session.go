@@ -42,6 +42,7 @@ func (a *Authority) verifySession(state *State, identity *store.Identity, encode
 		if session.IdentityID != identity.ID || !identity.HasKey(session.PublicKey) {
 			return cachedSession{}, state.NewError(apierror.Unauthenticated, "the session token is not bound to the key of identity %q", identity.Name)
 		}
+		a.recordUnlistedLoss(state, identity, &session)
 		cached = a.cacheSession(state, digest, &session)
 	}
 	maxLifetime := min(state.Limits().SessionTTL+clockSkewAllowance, token.MaxSessionLifetime)

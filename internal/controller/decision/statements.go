@@ -1,9 +1,11 @@
 package decision
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
@@ -18,7 +20,7 @@ type statementCache struct {
 
 type attributeStatement struct {
 	lossIndex uint64
-	// neededUntilMs is when the last token from before lossIndex has expired. encoded is nil from then on.
+	// neededUntilMs is when the last token from before lossIndex has expired, or 0 before the first use. encoded is nil from then on.
 	neededUntilMs int64
 	signer        token.KeyID
 	encoded       []byte
@@ -54,8 +56,12 @@ func (a *Authority) SignService(state *State, service *apiv1.Service) (*Statemen
 
 // signAttributes returns nil unless a valid token may hold an attribute that the identity has lost.
 func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
-	lossIndex := state.Snapshot.AttributeLossIndex(id)
-	if lossIndex == 0 {
+	var next attributeStatement
+	if cached, isCached := a.statements.attributes.Load(id); isCached {
+		next = *cached.(*attributeStatement)
+	}
+	lossIndex := max(state.Snapshot.AttributeLossIndex(id), next.lossIndex)
+	if lossIndex == 0 || lossIndex > state.Snapshot.Index() {
 		return nil
 	}
 	identity, exists := state.Snapshot.Identity(id)
@@ -64,9 +70,8 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 		return nil
 	}
 	nowMs := state.Status.ClusterTime.UnixMilli()
-	next := attributeStatement{lossIndex: lossIndex, neededUntilMs: nowMs + protocol.KeySetLifetime.Milliseconds()}
-	if cached, isCached := a.statements.attributes.Load(id); isCached && cached.(*attributeStatement).lossIndex == lossIndex {
-		next = *cached.(*attributeStatement)
+	if next.lossIndex != lossIndex || next.neededUntilMs == 0 {
+		next = attributeStatement{lossIndex: lossIndex, neededUntilMs: nowMs + protocol.KeySetLifetime.Milliseconds()}
 	}
 	switch {
 	case nowMs >= next.neededUntilMs:
@@ -79,6 +84,15 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 	}
 	a.statements.attributes.Store(id, &next)
 	return next.encoded
+}
+
+// recordUnlistedLoss compares a verified token with its identity, because a store that was loaded from a snapshot lists no earlier loss.
+func (a *Authority) recordUnlistedLoss(state *State, identity *store.Identity, session *token.Session) {
+	isLost := func(attribute string) bool { return !slices.Contains(identity.Attributes, attribute) }
+	index := state.Snapshot.Index()
+	if session.Index < index && state.Snapshot.AttributeLossIndex(identity.ID) <= session.Index && slices.ContainsFunc(session.Attributes, isLost) {
+		a.statements.attributes.Store(identity.ID, &attributeStatement{lossIndex: index})
+	}
 }
 
 // CollectAttributeStatements returns RevalidateReply.AttributeStatements.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -15,7 +16,7 @@ const (
 	AuditDenial     = "denial"
 	AuditTakeover   = "takeover"
 	AuditRevocation = "revocation"
-	// AuditLostCircuits counts the circuits of an ingress that has gone without reporting their ends.
+	// AuditLostCircuits says that an ingress has gone without reporting the ends of its circuits.
 	AuditLostCircuits = "dropped"
 	// AuditRenewal concerns the certificate of Identity or, if that is empty, of Router.
 	AuditRenewal = "renewal"
@@ -81,8 +82,9 @@ func (g *Gateway) auditDecision(state *decision.State, kind operation, device *w
 func (g *Gateway) auditLostCircuits(router *ingress) {
 	if router.table != nil && router.table.Len() > 0 {
 		g.emitAudit(AuditEvent{
-			Kind: AuditLostCircuits, Router: g.store.Current().FormatRouterName(router.id), Count: router.table.Len(),
-			Operation: "the router has gone without reporting the ends of its circuits to this controller",
+			Kind: AuditLostCircuits, Router: g.store.Current().FormatRouterName(router.id),
+			// The router may only be cut off from this controller, so Count, which is of lost events, stays 0.
+			Operation: fmt.Sprintf("the router has left this controller with %d circuits open; if it has crashed, they have no end", router.table.Len()),
 		})
 	}
 }

@@ -11,6 +11,9 @@ import (
 // A host enforces its service's addresses and ports, and passes on its callers' attributes. Its own routers may
 // reach no informed controller, so the ingress also gives it the controllers' signed statements of both.
 
+// maxProbeOverhead bounds the other fields of a message that holds a statement.
+const maxProbeOverhead = 32
+
 // serviceStatement is the newest Ticket.service_statement of a service.
 type serviceStatement struct {
 	encoded []byte
@@ -22,7 +25,7 @@ type serviceStatement struct {
 // storeServiceStatement must follow the update of cached.listeners.
 func (t *Ingress) storeServiceStatement(now clock.Instant, cached *service, index uint64, encoded []byte) {
 	// The host learns of a statement that fits no frame from its own bind.
-	fitsFrame := len(encoded) > 0 && len(encoded) <= protocol.MaxOpenSize
+	fitsFrame := len(encoded) > 0 && len(encoded) <= protocol.MaxSegmentSize-maxProbeOverhead
 	if !fitsFrame || index < cached.statement.index || bytes.Equal(encoded, cached.statement.encoded) {
 		return
 	}

@@ -194,3 +194,16 @@ func TestPlainHTTPIsOnlyForLoopback(t *testing.T) {
 		}
 	}
 }
+
+func TestTokensThatTheDiskRefusedAreSavedAtExit(t *testing.T) {
+	f := newFixture(t)
+	source := NewSource(f.identityFile, slog.New(slog.DiscardHandler))
+	refreshed, err := loadTokens(f.identityFile)
+	f.requireNoError(err)
+	refreshed.RefreshToken = "rotated"
+	source.unsaved = refreshed
+	source.Wait()
+	if saved, err := loadTokens(f.identityFile); err != nil || saved.RefreshToken != "rotated" {
+		t.Errorf("error = %v, expected the rotated refresh token in the file", err)
+	}
+}

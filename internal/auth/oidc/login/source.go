@@ -97,7 +97,7 @@ func (s *Source) ReadIDToken(ctx context.Context) (string, error) {
 }
 
 // Wait returns once the provider has answered any refresh that it may have
-// received. Call it before the process exits.
+// received, and tries once more to save tokens that the disk has refused. Call it before the process exits.
 func (s *Source) Wait() {
 	s.mutex.Lock()
 	latest := s.latest
@@ -105,6 +105,28 @@ func (s *Source) Wait() {
 	if latest != nil && latest.isConnected.Load() {
 		<-latest.done
 	}
+	s.mutex.Lock()
+	hasUnsaved := s.unsaved != nil
+	s.mutex.Unlock()
+	if !hasUnsaved {
+		return
+	}
+	if err := s.saveNewest(); err != nil {
+		s.logger.Warn("cannot save the refreshed tokens, so the next process may need a new login", "error", err)
+	}
+}
+
+func (s *Source) saveNewest() error {
+	unlock, err := lockTokens(context.Background(), s.identityFile)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	tokens, err := s.loadNewest()
+	if err != nil {
+		return err
+	}
+	return tokens.writeFile(s.identityFile)
 }
 
 func newLoginRequired(cause error) error {

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
+	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+func TestControllerThatLoadedASnapshotCorrectsOnlyOutdatedTokens(t *testing.T) {
+	f := newFixture(t)
+	ingress, _ := f.connectNetwork()
+	tokens := map[uint32]string{}
+	for _, id := range []uint32{deviceID, otherID} {
+		tokens[id] = must(ingress.sendLogin(ingress.newLoginRequest(id))).Token
+	}
+	f.apply(store.Put(&apiv1.Identity{Name: "device"}, &apiv1.Identity{Name: "other", Attributes: []string{"added", "other"}}))
+	var stream bytes.Buffer
+	restarted := store.New()
+	must(f.store.Current().WriteTo(&stream))
+	if err := restarted.Restore(&stream); err != nil {
+		t.Fatal(err)
+	}
+	restarted.Publish(f.store.Current().Index())
+	authority := decision.New(f.controller, restarted, f)
+	state := authority.ReadState()
+	for id, sessionToken := range tokens {
+		confirmation := must(authority.ConfirmSession(&state, ingressID, &wirev1.SessionCheck{Device: f.describeDevice(id), Token: sessionToken}))
+		if hasStatement := len(confirmation.AttributeStatement) > 0; hasStatement != (id == deviceID) {
+			t.Errorf("identity_id=%d has a statement=%t, expected one only for the identity that lost an attribute", id, hasStatement)
+		}
+	}
+}
