@@ -37,7 +37,7 @@ A local entry now has a 4 ms route and an 80 ms one (in the seeded simulation), 
 | Swap the indexes when a fast replacement arrives | Rejected on paper. It moves the streams that never failed onto the slow route. |
 | **Probe the fast route, and send `RouteFailed` for the slow one** | Chosen. The stream moves itself, v0.3.0 devices obey it, and a wrong hint costs one ordinary failover in 30 s. |
 
-Without the hint, all four cases of `TestStreamsLeaveSlowRouteAfterLossOfNearbyRouter` would stay on the detour. Two mistakes were found by it: a stream that only receives sends only
+Without the hint, the two cases of `TestStreamsLeaveSlowRouteAfterLossOfNearbyRouter` that lose a transit router stay on the detour. After the loss of an egress the new local route takes the stream's index anyway. Two mistakes were found by it: a stream that only receives sends only
 urgent acknowledgments, which the first version ignored, and it has nothing to retransmit, so it had no reason to move.
 
 ## A route that is slow but alive
