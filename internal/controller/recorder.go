@@ -34,6 +34,7 @@ type recorder struct {
 	audit           *audit.Log
 	devices         *presence.Table
 	readCredentials func() *pki.Credentials
+	failedDials     repeatFilter
 }
 
 func (c *Controller) startRecorder() error {
@@ -138,7 +139,8 @@ func (r *recorder) recordEvent(event gateway.AuditEvent) {
 	if event.Service != "" && errors.Is(event.Err, apierror.PermissionDenied) {
 		r.devices.RecordDenial(event.Identity, event.Service)
 	}
-	if !r.audit.HasReceiver(event.Kind) {
+	isFailedDial := errors.Is(event.Err, apierror.NoTerminator) || errors.Is(event.Err, apierror.NoPath)
+	if !r.audit.HasReceiver(event.Kind) || isFailedDial && !r.failedDials.admit(time.Now(), event.Identity, event.Service) {
 		return
 	}
 	if event.DeletedIdentity != 0 {

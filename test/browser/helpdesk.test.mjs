@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
+import { cpSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import { enableLoopback, exchangeEcho, minorityGroupID, waitUntil } from "./cluster.mjs";
@@ -142,7 +143,6 @@ test("a busy service shows who reached it in a chosen period", async () => {
   assert.equal((await fixture.collectPages("Reached by")).length, callerCount + 4);
   assert.deepEqual(new Set(await fixture.collectPages("Connections")), await readCircuits());
 
-  // Seen from two hours later, every event is older than an hour.
   const later = new Date(Date.now() + 2 * 3600 * 1000 - new Date().getTimezoneOffset() * 60000);
   await page.fill("[name=until]", later.toISOString().slice(0, 16));
   await page.getByRole("button", { name: "Show" }).click();
@@ -150,6 +150,21 @@ test("a busy service shows who reached it in a chosen period", async () => {
   await page.selectOption("[name=period]", "day");
   await page.getByRole("button", { name: "Show" }).click();
   await waitForText('section[data-key="Reached by"]', /140 from here on/);
+});
+
+test("events of an earlier release, older than an hour, are found", async () => {
+  const { data_dir: dataDirectory } = cluster.nodes.find(({ name }) => name === "c1");
+  await cluster.killProcesses(["c1"]);
+  rmSync(`${dataDirectory}/access-log`, { recursive: true });
+  cpSync(new URL("../formats/testdata/v2/c1/data/access-log", import.meta.url), `${dataDirectory}/access-log`, { recursive: true });
+  cluster.startNodes(["c1"]);
+  // That cluster's identity does not exist in this one.
+  await openPage({ identity: "scanner", period: "all" });
+  await waitForText("#page", /No identity has this name[^]*Connections[^]*Closed/);
+  await fixture.captureScreenshots("old-events");
+  await page.selectOption("[name=period]", "hour");
+  await page.getByRole("button", { name: "Show" }).click();
+  await waitForText('section[data-key="Connections"]', /None recorded in this period/);
 });
 
 test("a host's lost uplinks show on its service, its clients and their dials", async () => {

@@ -29,6 +29,16 @@ type diagnosisDocument struct {
 	NextStep    string `json:"next_step"`
 }
 
+type lossDocument struct {
+	Items []struct {
+		Loss                 string   `json:"loss"`
+		KeepsQuorum          bool     `json:"keeps_quorum"`
+		CutOffRouters        []string `json:"cut_off_routers"`
+		LostServices         []string `json:"lost_services"`
+		DisplacedDeviceCount int      `json:"displaced_device_count"`
+	}
+}
+
 type auditDocument struct {
 	Type          string  `json:"type"`
 	Controller    string  `json:"controller"`
@@ -90,6 +100,13 @@ func TestHelpdeskFindsEachCauseWithoutQuorum(t *testing.T) {
 		t.Errorf("devices = %v, expected an online one with a version and the fields %v", devices, expectedFields)
 	}
 	requireNames(t, c.listItems("devices", "--router", "edge-2"), "server")
+
+	const expectedLoss = "[{all of central false [] [wms] 1}]"
+	waitUntil(t, convergenceTimeout, "the loss of the host's region is predicted", func() error {
+		predicted := fmt.Sprint(decodeOutput[lossDocument](c.runAs("desk", "cluster", "what-if", "--region", "central")).Items)
+		return checkCondition(predicted == expectedLoss, "items = %s, expected %s", predicted, expectedLoss)
+	})
+	c.runAs("desk", "cluster", "status").requireExit(0).requireOutput("the hosts of service wms are all in one region, central")
 
 	_ = checkEcho(c.startProxy("visitor"))
 	c.waitForCause("visitor", "no_policy", "scanners-dial-warehouse")
