@@ -13,7 +13,7 @@ const (
 	// maxIdleYield is above the time that a yield takes in a process with no backlog.
 	maxIdleYield = 200 * time.Microsecond
 	// maxAlarmLateness is above the lateness of a timer in an idle process, and far below every timeout.
-	maxAlarmLateness = 3 * time.Millisecond
+	maxAlarmLateness = 15 * time.Millisecond
 	// maxAlarmAdvance spares a busy process the moves of its timer. An idle one follows its
 	// deadline, because a timer that fires for nothing wakes the runtime's threads five times.
 	maxAlarmAdvance = 50 * time.Millisecond

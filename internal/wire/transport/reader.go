@@ -36,7 +36,8 @@ func (f Frame) DecodeMessage(message decodable) error {
 
 // reader is the state of the goroutine that calls ReadFrame.
 type reader struct {
-	batch Batch
+	batch   Batch
+	backlog backlogSampler
 	// receivedCount is what an acknowledgment reports. The writer reads it.
 	receivedCount atomic.Uint32
 	// socketReadCount counts the socket's reads, of which chunkReadCount were for the current chunk.
@@ -224,6 +225,9 @@ func (c *Conn) prepareRead() {
 		c.owed.isDue = true
 		c.requestWrite(&r.batch)
 		c.mutex.Unlock()
+	}
+	if len(r.batch.conns) > 0 {
+		r.backlog.yieldIfBacklogged()
 	}
 	r.batch.Flush()
 }

@@ -80,6 +80,8 @@ func (c *Conn) delayWrite(now clock.Instant, delay time.Duration) {
 		return
 	}
 	c.delayTimer = time.AfterFunc(delay, func() {
+		// The readers that are ready may add to the write.
+		runtime.Gosched()
 		growStack()
 		c.mutex.Lock()
 		if c.isWriting {
