@@ -3,6 +3,7 @@ package faultnet
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // A dialer first sends preambleMagic and its NodeID. Each write then travels
@@ -31,7 +33,7 @@ var (
 
 type conn struct {
 	network *Network
-	socket  *net.TCPConn
+	socket  socket
 	raw     syscall.RawConn
 	created time.Duration
 	// peer is a NodeID, or unknownPeer until the preamble has been read.
@@ -57,6 +59,19 @@ type conn struct {
 	unsent []byte
 }
 
+// socket is the part of a *net.TCPConn that a conn uses.
+type socket interface {
+	io.WriteCloser
+	syscall.Conn
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+	SetReadDeadline(deadline time.Time) error
+	SetWriteDeadline(deadline time.Time) error
+	SetLinger(seconds int) error
+	SetReadBuffer(size int) error
+	SetWriteBuffer(size int) error
+}
+
 // view caches what a phase means for one connection.
 type view struct {
 	phase   *phase
@@ -67,7 +82,7 @@ type view struct {
 	silence *Fault
 }
 
-func newConn(network *Network, socket *net.TCPConn, peer int64) *conn {
+func newConn(network *Network, socket socket, peer int64) *conn {
 	result := &conn{network: network, socket: socket, created: network.fabric.now()}
 	// The only error is that of a nil socket.
 	result.raw, _ = socket.SyscallConn()
@@ -272,7 +287,7 @@ func (c *conn) TryWrite(data []byte) (int, error) {
 func (c *conn) tryWriteSocket(frame []byte) int {
 	count := 0
 	_ = c.raw.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), frame)
+		count, _ = transport.WriteSocket(int(descriptor), frame)
 		return true
 	})
 	return count
@@ -285,7 +300,7 @@ func (c *conn) Close() error {
 	c.network.removeConn(c)
 	c.wakeSleepers()
 	// The deadline ends pending calls even if the socket stays open.
-	_ = c.socket.SetDeadline(expiredDeadline)
+	_ = errors.Join(c.socket.SetReadDeadline(expiredDeadline), c.socket.SetWriteDeadline(expiredDeadline))
 	return c.network.closeSocket(c.socket)
 }
 

@@ -266,7 +266,6 @@ func BenchmarkWriteAndRead(b *testing.B) {
 		}
 	}
 	b.Run("faultnet", run(p.client, p.server))
-	b.Run("tcp", run(p.client.(*conn).socket, p.server.(*conn).socket))
 }
 
 func TestLineLimitsBothDirections(t *testing.T) {

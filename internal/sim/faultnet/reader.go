@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
 // driftDivisor lets the clock offset estimate follow a drift of 200 ppm.
@@ -133,7 +134,7 @@ func readBlocking(raw syscall.RawConn, offset int) (buffer *readBuffer, count in
 	err = raw.Read(func(descriptor uintptr) bool {
 		buffer = readBuffers.Get().(*readBuffer)
 		for readErr = syscall.EINTR; errors.Is(readErr, syscall.EINTR); {
-			count, readErr = syscall.Read(int(descriptor), buffer[offset:])
+			count, readErr = transport.ReadSocket(int(descriptor), buffer[offset:])
 		}
 		if count <= 0 {
 			readBuffers.Put(buffer)

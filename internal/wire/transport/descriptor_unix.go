@@ -55,9 +55,9 @@ func (d *descriptor) read(size int) (*buffer, error) {
 
 func (d *descriptor) readOnce(fileDescriptor uintptr) (isDone bool) {
 	input := newBuffer(d.readSize)
-	size, err := readSocket(int(fileDescriptor), input.bytes[:cap(input.bytes)])
+	size, err := ReadSocket(int(fileDescriptor), input.bytes[:cap(input.bytes)])
 	for errors.Is(err, syscall.EINTR) {
-		size, err = readSocket(int(fileDescriptor), input.bytes[:cap(input.bytes)])
+		size, err = ReadSocket(int(fileDescriptor), input.bytes[:cap(input.bytes)])
 	}
 	if size > 0 {
 		input.bytes = input.bytes[:size]
@@ -94,6 +94,6 @@ func (d *descriptor) TryWrite(data []byte) (int, error) {
 }
 
 func (d *descriptor) writeOnce(fileDescriptor uintptr) (isDone bool) {
-	d.writtenSize, d.writeError = writeSocket(int(fileDescriptor), d.output)
+	d.writtenSize, d.writeError = WriteSocket(int(fileDescriptor), d.output)
 	return true
 }

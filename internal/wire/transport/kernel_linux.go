@@ -22,11 +22,13 @@ func readKernelState(raw syscall.RawConn) (state kernelState, isAvailable bool) 
 	return state, err == nil && isAvailable
 }
 
-func readSocket(fileDescriptor int, buffer []byte) (int, error) {
+// ReadSocket is syscall.Read, and never blocks.
+func ReadSocket(fileDescriptor int, buffer []byte) (int, error) {
 	return callSocket(unix.SYS_RECVFROM, fileDescriptor, buffer)
 }
 
-func writeSocket(fileDescriptor int, data []byte) (int, error) {
+// WriteSocket is syscall.Write, and never blocks.
+func WriteSocket(fileDescriptor int, data []byte) (int, error) {
 	return callSocket(unix.SYS_SENDTO, fileDescriptor, data)
 }
 

@@ -4,4 +4,5 @@ package transport
 
 import "syscall"
 
-var readSocket, writeSocket = syscall.Read, syscall.Write
+// ReadSocket and WriteSocket take a non-blocking socket.
+var ReadSocket, WriteSocket = syscall.Read, syscall.Write
