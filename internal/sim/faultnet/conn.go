@@ -3,7 +3,6 @@ package faultnet
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -33,7 +32,7 @@ var (
 
 type conn struct {
 	network *Network
-	socket  socket
+	socket  *net.TCPConn
 	raw     syscall.RawConn
 	created time.Duration
 	// peer is a NodeID, or unknownPeer until the preamble has been read.
@@ -59,19 +58,6 @@ type conn struct {
 	unsent []byte
 }
 
-// socket is the part of a *net.TCPConn that a conn uses.
-type socket interface {
-	io.WriteCloser
-	syscall.Conn
-	LocalAddr() net.Addr
-	RemoteAddr() net.Addr
-	SetReadDeadline(deadline time.Time) error
-	SetWriteDeadline(deadline time.Time) error
-	SetLinger(seconds int) error
-	SetReadBuffer(size int) error
-	SetWriteBuffer(size int) error
-}
-
 // view caches what a phase means for one connection.
 type view struct {
 	phase   *phase
@@ -82,7 +68,7 @@ type view struct {
 	silence *Fault
 }
 
-func newConn(network *Network, socket socket, peer int64) *conn {
+func newConn(network *Network, socket *net.TCPConn, peer int64) *conn {
 	result := &conn{network: network, socket: socket, created: network.fabric.now()}
 	// The only error is that of a nil socket.
 	result.raw, _ = socket.SyscallConn()
@@ -300,7 +286,7 @@ func (c *conn) Close() error {
 	c.network.removeConn(c)
 	c.wakeSleepers()
 	// The deadline ends pending calls even if the socket stays open.
-	_ = errors.Join(c.socket.SetReadDeadline(expiredDeadline), c.socket.SetWriteDeadline(expiredDeadline))
+	_ = c.socket.SetDeadline(expiredDeadline)
 	return c.network.closeSocket(c.socket)
 }
 

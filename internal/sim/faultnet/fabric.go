@@ -115,7 +115,6 @@ type Options struct {
 
 // Fabric is one process's view of the network.
 type Fabric struct {
-	poller  poller
 	options Options
 	current atomic.Pointer[phase]
 	// seedCount numbers the random generators, and writeCount counts the calls of Write.

@@ -266,6 +266,7 @@ func BenchmarkWriteAndRead(b *testing.B) {
 		}
 	}
 	b.Run("faultnet", run(p.client, p.server))
+	b.Run("tcp", run(p.client.(*conn).socket, p.server.(*conn).socket))
 }
 
 func TestLineLimitsBothDirections(t *testing.T) {

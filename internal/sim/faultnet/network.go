@@ -120,11 +120,7 @@ func (n *Network) dialSocket(ctx context.Context, address string, peer NodeID) (
 	return n.addSocket(socket.(*net.TCPConn), int64(peer))
 }
 
-func (n *Network) addSocket(opened *net.TCPConn, peer int64) (net.Conn, error) {
-	socket, err := n.fabric.poller.adopt(opened)
-	if err != nil {
-		return nil, err
-	}
+func (n *Network) addSocket(socket *net.TCPConn, peer int64) (net.Conn, error) {
 	result := newConn(n, socket, peer)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
