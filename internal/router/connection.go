@@ -50,7 +50,7 @@ func (c connection) serveUntilEnd(ctx context.Context, handleFrame func(transpor
 func (r *Router) serveConnection(secured *tls.Conn) {
 	var err error
 	if secured.ConnectionState().NegotiatedProtocol == protocol.Link {
-		err = r.serveLink(secured, 0)
+		_, err = r.startLink(secured, 0)
 	} else {
 		err = r.serveDevice(secured)
 	}

@@ -63,16 +63,19 @@ func (r *Router) updateLinkDialers(config *wirev1.RouterConfig, isCurrent bool) 
 // maintainLink keeps a link to peer until ctx ends.
 func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []string) {
 	backoff := liveness.Backoff{Min: 25 * time.Millisecond, Max: 500 * time.Millisecond}
+	needsKeys := false
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		var shouldDial bool
 		r.runStep(nil, func(now clock.Instant) {
 			isSuspended := now < r.linksSuspendedUntil && !r.node.Pool.IsAvailable()
-			shouldDial = !r.node.Links.HasLink(peer) && !isSuspended
+			shouldDial = (needsKeys || !r.node.Links.HasLink(peer)) && !isSuspended
 		})
 		if shouldDial {
 			startedAt := time.Now()
-			if r.dialLink(ctx, peer, addresses[attempt%len(addresses)]) && time.Since(startedAt) > protocol.CloseTimeout {
-				backoff.Reset()
+			if established := r.dialLink(ctx, peer, addresses[attempt%len(addresses)]); established != nil {
+				if needsKeys = established.waitUntilKeysExpire(r.linkKeyLifetime); time.Since(startedAt) > protocol.CloseTimeout {
+					backoff.Reset()
+				}
 			}
 		}
 		backoff.Wait(ctx)
@@ -88,11 +91,11 @@ func (r *Router) dialDirectLink(peer ids.Router, address string) {
 	}()
 }
 
-// dialLink returns when the link ends, and whether it was established. ctx bounds only the handshake.
-func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) (wasEstablished bool) {
+// dialLink returns nil if it fails. ctx bounds only the handshake.
+func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) (established *linkConnection) {
 	secured, err := transport.DialTLS(ctx, r.network, address, r.credentials.Credentials().ClientTLS(protocol.Link, pki.RoleRouter))
 	if err == nil {
-		err = r.serveLink(secured, peer)
+		established, err = r.startLink(secured, peer)
 	}
 	if _, isProxied := errors.AsType[netdial.ProxyError](err); isProxied && ctx.Err() == nil {
 		// Unlike a dead neighbor, an HTTP proxy's refusal shows nowhere else.
@@ -100,29 +103,32 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) 
 	} else if err != nil {
 		r.logger.Debug("link is not established", "peer_id", peer, "error", err)
 	}
-	return err == nil
+	return established
 }
 
-// serveLink returns when the connection ends, with an error if it was refused. expected is 0 for any neighbor.
-func (r *Router) serveLink(secured *tls.Conn, expected ids.Router) error {
+// startLink serves a neighbor in the background, or returns why it refuses it. expected is 0 for any neighbor.
+func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*linkConnection, error) {
 	conn := r.openConnection(secured, dataLimits)
-	defer conn.Close()
 	peer, err := readPeer(secured, pki.RoleRouter)
-	if err != nil {
-		return err
-	}
-	if expected != 0 && ids.Router(peer.ID) != expected {
-		return fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
+	if err == nil && expected != 0 && ids.Router(peer.ID) != expected {
+		err = fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
 	}
 	var added *link.Link
-	r.runAndFlush(func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
-	if added == nil {
-		return err
+	if err == nil {
+		r.runAndFlush(func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
 	}
-	_ = conn.serveUntilEnd(r.ctx, func(frame transport.Frame) error {
-		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload) })
-		return nil
-	})
-	r.runAndFlush(func(now clock.Instant) { r.node.Links.Remove(now, added) })
-	return nil
+	if added == nil {
+		conn.Close()
+		return nil, err
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = conn.serveUntilEnd(r.ctx, func(frame transport.Frame) error {
+			r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload) })
+			return nil
+		})
+		r.runAndFlush(func(now clock.Instant) { r.node.Links.Remove(now, added) })
+	}()
+	return &linkConnection{conn.Conn, ended}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -35,10 +36,12 @@ type Options struct {
 	// prefetches, and costs a controller's round trip on each connect and every connect while no
 	// controller answers. Use it only to diagnose the cache. See journal/ticket-cache.md.
 	DisableTicketCache bool
-	Network            transport.Network
-	Clock              clock.Clock
-	Logger             *slog.Logger
-	Observer           ingress.Observer
+	// LinkKeyLifetime bounds the age of the TLS keys of a link that this router dials. The default is a day.
+	LinkKeyLifetime time.Duration
+	Network         transport.Network
+	Clock           clock.Clock
+	Logger          *slog.Logger
+	Observer        ingress.Observer
 }
 
 // Stats is a router's current state.
@@ -59,10 +62,11 @@ type Stats struct {
 
 // Router is a running router.
 type Router struct {
-	address  string
-	listener net.Listener
-	network  transport.Network
-	logger   *slog.Logger
+	address         string
+	listener        net.Listener
+	network         transport.Network
+	logger          *slog.Logger
+	linkKeyLifetime time.Duration
 	// ctx ends when the router closes.
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -98,7 +102,7 @@ func Start(options Options) (*Router, error) {
 	}
 	r := &Router{
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
-		controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
+		linkKeyLifetime: cmp.Or(options.LinkKeyLifetime, defaultLinkKeyLifetime), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
 	}
 	r.alarm = overload.NewAlarm(r.runTimers)
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {

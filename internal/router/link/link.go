@@ -37,6 +37,8 @@ type Link struct {
 	conn     protocol.Conn
 	detector liveness.Detector
 	timer    clock.Timer
+	// successor is nil until another connection has taken over.
+	successor *Link
 	// peerIncarnation is 0 until the first heartbeat.
 	peerIncarnation ids.Incarnation
 	// probedAt is when the last probe was sent.
@@ -57,6 +59,23 @@ type Link struct {
 	roundTrip time.Duration
 }
 
+// moveTo returns the link's continuation on conn, so that new TLS keys cause no outage. The old
+// connection still delivers frames for CloseTimeout, by when the peer has moved too.
+func (l *Link) moveTo(now clock.Instant, conn protocol.Conn) *Link {
+	timers := &l.table.Timers
+	timers.Cancel(&l.timer)
+	next := new(*l)
+	next.conn = conn
+	next.timer.Fire = next.checkLiveness
+	l.successor = next
+	l.timer.Fire = func(clock.Instant) { l.conn.Close() }
+	timers.Schedule(&l.timer, now.Add(protocol.CloseTimeout))
+	l.table.links.Set(l.peer, next)
+	next.sendProbe(now)
+	next.updateState(now)
+	return next
+}
+
 func (l *Link) sendHeartbeat(probe, answer clock.Instant) {
 	payload := binary.BigEndian.AppendUint64(l.table.scratch[:0], uint64(l.table.Incarnation))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(probe))
@@ -74,7 +93,12 @@ func (l *Link) sendProbe(now clock.Instant) {
 }
 
 func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
-	l.peerIncarnation = ids.Incarnation(binary.BigEndian.Uint64(payload))
+	incarnation := ids.Incarnation(binary.BigEndian.Uint64(payload))
+	if l.isUp && incarnation != l.peerIncarnation {
+		// The connection that took over is from a new start of the peer.
+		l.announce(now, false)
+	}
+	l.peerIncarnation = incarnation
 	if probe := clock.Instant(binary.BigEndian.Uint64(payload[8:])); probe != 0 {
 		l.sendHeartbeat(0, probe)
 	}

@@ -79,7 +79,9 @@ func (t *Table) Add(now clock.Instant, peer ids.Router, publicKey []byte, conn p
 		t.ProbeLinks(now)
 		return nil, fmt.Errorf("router_id=%d with this key is not a configured neighbor", peer)
 	}
-	if previous := t.links.Get(peer); previous != nil {
+	if previous := t.links.Get(peer); previous != nil && previous.isUp {
+		return previous.moveTo(now, conn), nil
+	} else if previous != nil {
 		t.Remove(now, previous)
 	}
 	timers := &edgeTimers
@@ -124,6 +126,9 @@ func (t *Table) TakeSilentPeers(now clock.Instant) (peers []ids.Router) {
 
 // Receive handles a frame from link, and closes the link if the frame is invalid.
 func (t *Table) Receive(now clock.Instant, link *Link, frameType protocol.FrameType, flags protocol.Flags, payload []byte) {
+	if link.successor != nil && frameType == protocol.FrameRouted {
+		link = link.successor
+	}
 	if t.links.Get(link.peer) != link {
 		return
 	}

@@ -20,8 +20,10 @@ type neighbor struct {
 	link       *Link
 	kinds      []protocol.Kind
 	receivedAt clock.Instant
-	isSilent   bool
-	isClosed   bool
+	// incarnation is the last byte of the one in its answers.
+	incarnation byte
+	isSilent    bool
+	isClosed    bool
 }
 
 func (n *neighbor) LastReceived() clock.Instant { return n.receivedAt }
@@ -34,6 +36,7 @@ func (n *neighbor) Send(_ protocol.Flow, frameType protocol.FrameType, _ protoco
 		n.kinds = append(n.kinds, header.Kind)
 	} else if !n.isSilent {
 		answer := slices.Concat(make([]byte, 16), frame[8:16])
+		answer[7] = n.incarnation
 		n.owner.Timers.Schedule(&clock.Timer{Fire: func(now clock.Instant) {
 			n.receivedAt = now
 			n.owner.Receive(now, n.link, protocol.FrameHeartbeat, 0, answer)
@@ -47,12 +50,17 @@ type fixture struct {
 	now            clock.Instant
 	neighbors      map[uint32]*neighbor
 	deliveredCount int
+	// states holds what the controllers were told.
+	states []*wirev1.LinkState
 }
 
 func (f *fixture) HandleFrame(clock.Instant, protocol.Flags, *protocol.Header, []byte) {
 	f.deliveredCount++
 }
-func (*fixture) HandleLinkState(clock.Instant, *wirev1.LinkState) {}
+
+func (f *fixture) HandleLinkState(_ clock.Instant, state *wirev1.LinkState) {
+	f.states = append(f.states, state)
+}
 
 func newFixture(t *testing.T, isTransit bool) *fixture {
 	f := &fixture{now: 1, neighbors: map[uint32]*neighbor{}}
@@ -119,5 +127,38 @@ func TestSilentPeerIsMarkedDownAndThenClosed(t *testing.T) {
 	f.runFor(2 * protocol.CloseTimeout)
 	if !silent.isClosed || len(f.ListUp()) != 2 {
 		t.Errorf("up=%v is_closed=%t, expected only the silent link to be closed", f.ListUp(), silent.isClosed)
+	}
+}
+
+func TestNewConnectionTakesOverALink(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		incarnation    byte
+		expectedStates []bool
+	}{"new keys": {0, nil}, "restarted peer": {1, []bool{false, true}}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, false)
+			f.states = nil
+			previous, next := f.neighbors[4], &neighbor{owner: f, incarnation: testCase.incarnation}
+			var err error
+			if next.link, err = f.Add(f.now, 4, nil, next); err != nil {
+				t.Fatal(err)
+			}
+			path, _ := protocol.NewPath[uint32](4, 2)
+			header := protocol.Header{Path: path, Kind: protocol.KindMessage}
+			f.Receive(f.now, previous.link, protocol.FrameRouted, 0, header.Append(nil))
+			header.Path = path.Reverse()
+			if !f.Send(f.now, 0, &header, nil) || len(next.kinds) != 1 || f.deliveredCount != 1 || previous.isClosed {
+				t.Errorf("sent_count=%d delivered_count=%d is_closed=%t, expected 1, 1 and false", len(next.kinds), f.deliveredCount, previous.isClosed)
+			}
+			f.runFor(protocol.CloseTimeout)
+			f.Remove(f.now, previous.link)
+			var states []bool
+			for _, state := range f.states {
+				states = append(states, state.Up)
+			}
+			if !slices.Equal(states, testCase.expectedStates) || !previous.isClosed || next.isClosed {
+				t.Errorf("states=%v old_is_closed=%t new_is_closed=%t, expected %v, true and false", states, previous.isClosed, next.isClosed, testCase.expectedStates)
+			}
+		})
 	}
 }

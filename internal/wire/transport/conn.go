@@ -103,6 +103,9 @@ func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 // LastReceived returns when the last byte arrived, on clock.ReadProcessClock.
 func (c *Conn) LastReceived() clock.Instant { return clock.Instant(c.socket.receivedAt.Load()) }
 
+// TransferredSize returns the bytes that were sent and received since the handshake.
+func (c *Conn) TransferredSize() int64 { return c.socket.transferredSize.Load() }
+
 // Send queues one frame whose payload is a copy of parts, concatenated. The frames
 // of one flow and class keep their order. The frame is written when batch is flushed, or
 // by another goroutine if batch is nil. ErrQueueFull means that flow is over its quota.

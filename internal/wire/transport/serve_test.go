@@ -87,6 +87,9 @@ func TestConnectionsEchoUntilAHandlerFails(t *testing.T) {
 	if !errors.Is(err, errComplete) {
 		t.Errorf("the client ended with %v, expected %v", err, errComplete)
 	}
+	if received := client.reader.receivedCount.Load(); client.TransferredSize() < int64(received)*3/2 {
+		t.Errorf("transferred_size=%d, expected about twice received=%d", client.TransferredSize(), received)
+	}
 	if err := <-serverEnded; err == nil {
 		t.Error("the server ended without an error")
 	}

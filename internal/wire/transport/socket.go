@@ -36,6 +36,8 @@ type socket struct {
 	writer tryWriter
 	// receivedAt is the clock.Instant of the last read.
 	receivedAt atomic.Int64
+	// transferredSize counts the bytes of both directions.
+	transferredSize atomic.Int64
 
 	// input holds unread, which the last read returned and TLS has not taken.
 	input  *buffer
@@ -74,7 +76,7 @@ func (s *socket) Read(output []byte) (int, error) {
 		if s.descriptor == nil {
 			size, err := s.Conn.Read(output)
 			if size > 0 {
-				s.receivedAt.Store(int64(clock.ReadProcessClock()))
+				s.recordReceipt(size)
 			}
 			return size, err
 		}
@@ -97,6 +99,11 @@ func (s *socket) storeInput(input *buffer) {
 	s.input = input
 	s.unread = input.bytes
 	s.readSize = min(max(4*input.size(), minReadSize), maxReadSize)
+	s.recordReceipt(input.size())
+}
+
+func (s *socket) recordReceipt(size int) {
+	s.transferredSize.Add(int64(size))
 	s.receivedAt.Store(int64(clock.ReadProcessClock()))
 }
 
@@ -144,6 +151,7 @@ func (s *socket) flush(canBlock bool) (isComplete bool, err error) {
 	if s.flushedSize += size; err == nil && s.flushedSize < s.flushing.size() {
 		return false, nil
 	}
+	s.transferredSize.Add(int64(s.flushedSize))
 	s.flushing.release()
 	s.flushing = nil
 	s.flushedSize = 0

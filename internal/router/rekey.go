@@ -1,0 +1,36 @@
+package router
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+)
+
+const (
+	defaultLinkKeyLifetime = 24 * time.Hour
+	// maxKeyUsage is a third of the bytes that RFC 8446, section 5.5, allows for one key of AES-GCM.
+	maxKeyUsage = 128 << 30
+	// usageCheckCount is the number of times that the usage is checked in one lifetime.
+	usageCheckCount = 24 * 60
+)
+
+// linkConnection is one TLS connection of a link. crypto/tls never starts a key update, so the dialer replaces the connection.
+type linkConnection struct {
+	conn  *transport.Conn
+	ended <-chan struct{}
+}
+
+// waitUntilKeysExpire returns false if the connection ends first. The age is random, so that links which start together spread out.
+func (c *linkConnection) waitUntilKeysExpire(lifetime time.Duration) (hasExpired bool) {
+	ticker := time.NewTicker(lifetime / usageCheckCount)
+	defer ticker.Stop()
+	for expiresAt := time.Now().Add(lifetime - rand.N(lifetime/2)); time.Now().Before(expiresAt) && c.conn.TransferredSize() < maxKeyUsage; {
+		select {
+		case <-c.ended:
+			return false
+		case <-ticker.C:
+		}
+	}
+	return true
+}
