@@ -164,9 +164,14 @@ func TestAccessLogHasEachCircuitOnceAcrossTakeoverAndOutage(t *testing.T) {
 		}
 		endedCount += roundLength
 	}
+	// gapCount is the number of events of type dropped in the last search, which no filter hides.
+	gapCount := 0
 	waitForLog := func(description string) (events []auditDocument) {
 		waitUntil(t, convergenceTimeout, description, func() error {
 			events, _ = c.searchAudit("--type", "circuit", "--subject", "roamer", "--since", "1h")
+			gapCount = len(events)
+			events = slices.DeleteFunc(events, func(event auditDocument) bool { return event.Type == "dropped" })
+			gapCount -= len(events)
 			ends := slices.DeleteFunc(slices.Clone(events), func(event auditDocument) bool { return event.Phase != "end" })
 			return checkCondition(len(ends) == endedCount, "the log has %d ends, expected %d", len(ends), endedCount)
 		})
@@ -208,6 +213,9 @@ func TestAccessLogHasEachCircuitOnceAcrossTakeoverAndOutage(t *testing.T) {
 		}
 		isSeen[event.Circuit+event.Phase] = true
 		hasLasting = hasLasting || event.SentBytes > 10_000 && *event.DurationMs > 1000 && isSeen[event.Circuit+"open"]
+	}
+	if gapCount == 0 {
+		t.Error("no event of type dropped tells that the controllers were killed")
 	}
 	if !hasLasting {
 		t.Error("the log lacks the open and the end of the circuit that lasted")
