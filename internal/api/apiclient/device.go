@@ -119,6 +119,11 @@ func applyDirectory(credentials *pki.Credentials, directory *apiv1.Directory) *p
 		for index, router := range directory.Routers {
 			result.Routers[index] = pki.RouterAddress{Name: router.Name, Address: router.Address}
 		}
+		for _, held := range credentials.Routers {
+			if slices.Contains(directory.UnknownRouters, held.Name) {
+				result.Routers = append(result.Routers, held)
+			}
+		}
 	}
 	return &result
 }

@@ -21,12 +21,13 @@ import (
 const (
 	// maxDirectoryRouters bounds the routers that a Directory lists unasked.
 	maxDirectoryRouters = 16
+	maxUnknownRouters   = 64
 	// maxCachedDirectoryEntries bounds the memory of directoryCache, at about 32 MB.
 	maxCachedDirectoryEntries = 1 << 22
 	directoryDigestSize       = 16
 )
 
-// directoryEntry is a router whose address is known.
+// directoryEntry is an enrolled router. Its address is empty until it has reached this controller.
 type directoryEntry struct {
 	id      ids.Router
 	address *apiv1.RouterAddress
@@ -79,7 +80,7 @@ func (g *Gateway) listUsableRouters(state *decision.State, identity *store.Ident
 func listDirectoryEntries(snapshot *store.Snapshot, routers []routing.RouterStatus) (entries []*directoryEntry) {
 	for _, presence := range routers {
 		router := snapshot.Router(presence.ID)
-		if router == nil || presence.Address == "" {
+		if len(router.GetPublicKey()) == 0 {
 			continue
 		}
 		entry := &directoryEntry{id: presence.ID, address: &apiv1.RouterAddress{Name: router.Name, Address: presence.Address}}
@@ -118,6 +119,12 @@ func (g *Gateway) BuildDirectory(state *decision.State, id ids.Identity, request
 	}
 	var best, named []*directoryEntry
 	for _, entry := range g.listUsableRouters(state, &identity) {
+		if entry.address.Address == "" {
+			if len(directory.UnknownRouters) < maxUnknownRouters {
+				directory.UnknownRouters = append(directory.UnknownRouters, entry.address.Name)
+			}
+			continue
+		}
 		if isRequested[entry.address.Name] {
 			named = append(named, entry)
 		}

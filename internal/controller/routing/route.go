@@ -126,12 +126,28 @@ func (f *routeFinder) findEntry(key routeKey, hints constraints) *wirev1.RouteEn
 		entry.Routes[i].EgressAddress = f.findDirectAddress(f.graph.nodes[paths[i].egress()])
 		entry.Routes[i].IsDraining = f.crossesDrainingRouter(&paths[i])
 	}
+	if len(paths) == 0 {
+		entry.DirectRoutes = f.listDirectRoutes(key)
+	}
 	return entry
 }
 
 func (f *routeFinder) crossesDrainingRouter(found *path) bool {
 	routers := found.listRouters()
 	return len(routers) > 2 && slices.ContainsFunc(routers[1:len(routers)-1], func(id uint32) bool { return f.graph.nodes[ids.Router(id)].draining })
+}
+
+// listDirectRoutes serves a site whose line is cut, and which has a controller.
+func (f *routeFinder) listDirectRoutes(key routeKey) (routes []*wirev1.Route) {
+	isCutOff := func(router *node) bool {
+		return router != nil && router.state.reachability.Load().isLive() && len(router.state.reachability.Load().uplinks) == 0
+	}
+	for _, id := range [...]ids.Router{key.first, key.second} {
+		if egress := f.graph.nodes[id]; isCutOff(f.ingress.node) && isCutOff(egress) && f.findDirectAddress(egress) != "" {
+			routes = append(routes, &wirev1.Route{Routers: []uint32{uint32(f.ingress.node.id), uint32(id)}, EgressAddress: f.findDirectAddress(egress)})
+		}
+	}
+	return routes
 }
 
 // findDirectAddress returns the address of egress if it may share a site with the ingress, and otherwise "".

@@ -141,7 +141,11 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	}
 	isPresent := slices.ContainsFunc(egresses, func(through egress) bool { return through.isPresent })
 	takesDial := isPresent && (isNamed || !member.isDisabled() && !member.isUnhealthy)
-	isUsable := takesDial && len(entry.Routes) > 0
+	routes := entry.Routes
+	if len(routes) == 0 {
+		routes = entry.DirectRoutes
+	}
+	isUsable := takesDial && len(routes) > 0
 	offer.hasListener = offer.hasListener || takesDial
 	if len(ticket.Listeners) >= maxTicketListeners && !isNamed {
 		if !isUsable {
@@ -154,7 +158,7 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 		b.Routes = append(b.Routes, entry)
 	}
 	if isUsable && offer.Route == nil {
-		offer.Route = entry.Routes[0]
+		offer.Route = routes[0]
 	}
 	// A statement that is reused expires a little before the deadline.
 	ticket.ExpiryMs = min(ticket.ExpiryMs, statement.ExpiryMs)

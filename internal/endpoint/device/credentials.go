@@ -132,6 +132,7 @@ func (m *Machine) applyRelayedDirectory(relayed *apiv1.Directory) {
 	for _, entry := range relayed.Routers {
 		routers = append(routers, pki.RouterAddress{Name: entry.Name, Address: entry.Address})
 	}
+	routers = append(routers, selectAddresses(held.Routers, relayed.UnknownRouters)...)
 	hasNewRoots := len(pki.MergeDER(held.Roots, relayed.Roots)) > len(held.Roots)
 	hasNewRevocations := len(pki.MergeDER(held.RevokedIssuers, relayed.RevokedIssuers)) > len(held.RevokedIssuers)
 	hasRemovedControllers := len(updated.Controllers) > len(relayed.Controllers)

@@ -61,6 +61,9 @@ type session struct {
 
 	// isRefused says that a host has refused token, and that no login has ended since.
 	isRefused bool
+	// index is that of token. successor is nil, or a later token from a controller that was behind it.
+	index     uint64
+	successor *issuedToken
 	// grants list the services beyond those of token.
 	grants []sessionGrant
 
@@ -71,6 +74,13 @@ type session struct {
 	hasRequestedBeacon bool
 	retry              retry
 	waiting            waitList
+}
+
+// issuedToken is a verified LoginReply.
+type issuedToken struct {
+	*wirev1.LoginReply
+	verified  token.Session
+	expiresAt clock.Instant
 }
 
 // Connect ends once the device has an ingress and a session.
@@ -107,6 +117,7 @@ func (t *target) awaitsLogin() bool {
 func (m *Machine) discardToken(now clock.Instant, serial uint32) {
 	if s := &m.session; s.serial == serial {
 		s.token = ""
+		s.successor = nil
 		s.refreshAt = 0
 	}
 	m.invalidate(now)
@@ -127,6 +138,9 @@ func (m *Machine) reconcileSession(now clock.Instant) {
 	ingress := m.selection.ingress
 	if ingress == nil {
 		return
+	}
+	if s.successor != nil && !m.hasToken() {
+		m.adoptToken(s.successor)
 	}
 	hasToken := m.hasToken()
 	if hasToken {
@@ -238,19 +252,29 @@ func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, r
 	s := &m.session
 	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond
 	receivedAt := m.config.Clock.Now()
-	s.token = reply.Token
-	s.serial++
-	s.serviceIDs = verified.ServiceIDs
-	s.grants = parseGrants(reply.Grants)
-	s.isStaff = verified.IsStaff
-	s.expiresAt = receivedAt.Add(lifetime - lifetime/100)
+	issued := &issuedToken{LoginReply: reply, verified: verified, expiresAt: receivedAt.Add(lifetime - lifetime/100)}
 	s.refreshAt = receivedAt.Add(m.computeRefreshDelay(reply))
-	ingress.tokenSerial = s.serial
 	ingress.router.forbidden = retry{}
-	m.knownIndex = max(m.knownIndex, reply.Index)
-	m.endpoint.SetToken(reply.Token)
-	m.removeExpiredTargets()
+	// A controller that is behind lacks the latest grants, so its token waits for the end of the one that has them.
+	if m.hasToken() && !s.isRefused && reply.Index < s.index && !slices.Equal(verified.ServiceIDs, s.serviceIDs) {
+		s.successor = issued
+		return nil
+	}
+	m.adoptToken(issued)
+	ingress.tokenSerial = s.serial
 	return nil
+}
+
+func (m *Machine) adoptToken(issued *issuedToken) {
+	s := &m.session
+	s.token, s.index, s.expiresAt, s.successor = issued.Token, issued.Index, issued.expiresAt, nil
+	s.serial++
+	s.serviceIDs = issued.verified.ServiceIDs
+	s.grants = parseGrants(issued.Grants)
+	s.isStaff = issued.verified.IsStaff
+	m.knownIndex = max(m.knownIndex, issued.Index)
+	m.endpoint.SetToken(issued.Token)
+	m.removeExpiredTargets()
 }
 
 func (m *Machine) finishLogin(now clock.Instant, reply *wirev1.LoginReply, err error) {

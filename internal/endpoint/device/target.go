@@ -195,8 +195,6 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 		case err == nil:
 			t.acceptOffer(now, offer, serial, skipsCache)
 		case errors.Is(err, errMoved) || (followsLogin && (!m.hasToken() || isProofRefusal(err))):
-		case !isDenial(err) && !errors.Is(err, apierror.NoTerminator) && !t.isAuthorized() && m.session.findGrant(t.serviceID) != nil:
-			t.grant, t.grantSerial = m.session.findGrant(t.serviceID), m.session.serial
 		case len(t.waiting) == 0:
 			// The refresh of an offer failed, and the ingress judges the next open itself.
 		default:
@@ -249,8 +247,16 @@ func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint
 	for _, d := range t.waiting {
 		d.handleOffer()
 	}
+	if skippedCache && !t.isAuthorized() {
+		// No controller has answered.
+		t.grant, t.grantSerial = t.machine.session.findGrant(t.serviceID), t.machine.session.serial
+	}
 	if (skippedCache || t.serviceID == 0) && !t.isAuthorized() {
-		t.retry.postpone(t.machine, now, apierror.New(apierror.Unavailable, "the offer for service %q has no grant", t.name))
+		err := apierror.New(apierror.Unavailable, "the offer for service %q has no grant", t.name)
+		t.retry.postpone(t.machine, now, err)
+		if ingress := t.machine.selection.ingress; ingress != nil {
+			ingress.requireController(now, err)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func getSigningKey(id uint32) token.SigningKey {
 // answerChallenge returns the reply of a controller whose only key is keyID.
 func answerChallenge(challenge Challenge, keyID uint32, now time.Time) *wirev1.KeysReply {
 	key := getSigningKey(keyID)
-	keySet := &wirev1.KeySet{Keys: []*wirev1.PublicSigningKey{{ControllerId: 1, KeyId: keyID, PublicKey: key.Private[32:]}}}
+	keySet := &wirev1.KeySet{Index: uint64(keyID), Keys: []*wirev1.PublicSigningKey{{ControllerId: 1, KeyId: keyID, PublicKey: key.Private[32:]}}}
 	statement := &wirev1.TimeStatement{Nonce: challenge.Nonce, TimeMs: now.UnixMilli(), KeySetHash: token.HashKeySet(keySet)}
 	return &wirev1.KeysReply{Time: token.SignTimeStatement(key, testDevice.ClusterID, statement), KeySet: mustSucceed(token.CertifyKeySet(testController, keySet))}
 }
@@ -71,6 +71,19 @@ func TestTrustIgnoresOldAnswers(t *testing.T) {
 	}
 	if err := errors.Join(trust.AcceptKeys(late, current), trust.AcceptKeys(early, delayed)); err != nil || mustSucceed(trust.NewVerifier()).HasKey(getSigningKey(1).ID) {
 		t.Errorf("an earlier answer restored a removed key: error = %v", err)
+	}
+}
+
+func TestStaleControllerChangesNoKey(t *testing.T) {
+	trust := newValidTrust(t, &testClock{})
+	for _, keyID := range []uint32{2, 1} {
+		challenge := trust.NewChallenge()
+		if err := trust.AcceptKeys(challenge, answerChallenge(challenge, keyID, testTime)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if verifier := mustSucceed(trust.NewVerifier()); !verifier.HasKey(getSigningKey(2).ID) || verifier.HasKey(getSigningKey(1).ID) {
+		t.Error("a key set from a lesser index has replaced the newer one")
 	}
 }
 

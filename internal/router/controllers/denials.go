@@ -95,6 +95,10 @@ type DenialTable struct {
 	nextSweepAt clock.Instant
 }
 
+func newDenialTable() DenialTable {
+	return DenialTable{entries: fairtable.New[ids.Identity, Access, denialEntry](maxDenialCount)}
+}
+
 // Record remembers a refusal. refused must have a Party and one of Service, ServiceName, Router and Binding.
 func (t *DenialTable) Record(now clock.Instant, refused Access, denial Denial) {
 	if len(refused.ServiceName) <= maxServiceNameSize {

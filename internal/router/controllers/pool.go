@@ -104,7 +104,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, options Option
 		Environment: environment, StateStore: options.State, handler: options.Handler, address: options.Address, clock: options.Clock,
 		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
-	p.Denials.entries = fairtable.New[ids.Identity, Access, denialEntry](maxDenialCount)
+	p.Denials = newDenialTable()
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p

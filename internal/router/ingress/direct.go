@@ -33,6 +33,19 @@ func (d *directLinks) storeAddresses(routes []*wirev1.Route) {
 	}
 }
 
+// storeDirectRoutes fills the empty routes of entry, which has had none since before the line was cut.
+func (t *Ingress) storeDirectRoutes(now clock.Instant, entry *routeEntry, routes []*wirev1.Route) {
+	t.direct.storeAddresses(routes)
+	for _, received := range routes {
+		path, err := protocol.NewPath(received.Routers...)
+		index := entry.findPath(protocol.Path{})
+		if err == nil && path.Source() == t.Self && index >= 0 && entry.findPath(path) < 0 && t.links.IsCutOff() {
+			entry.routes[index] = route{path: path, displaced: &route{}}
+			t.useDirectLinks(now, entry)
+		}
+	}
+}
+
 // superviseDirectRoutes serves the idle circuits, whose hosts may speak first.
 func (t *Ingress) superviseDirectRoutes(now clock.Instant) {
 	if !t.links.IsCutOff() {
@@ -52,8 +65,8 @@ func (t *Ingress) useDirectLinks(now clock.Instant, entry *routeEntry) {
 		return
 	}
 	for index, current := range entry.routes {
-		// A shorter path is missing, is a direct link, or ends at a transit router.
-		if current.path.Len() < 3 {
+		// A shorter path is missing, or ends at a transit router.
+		if current.path.Len() < 3 && current.displaced == nil {
 			continue
 		}
 		egress := current.path.Destination()

@@ -76,6 +76,10 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 			reply(t.newOfferWithout(now, client, known, binding, now), nil)
 			return
 		}
+		if isUnanswered := !isAnswered && !controllers.IsDenial(answer.GetError()); isUnanswered && known != nil && !t.isCacheOff && t.canOffer(known, binding) {
+			reply(t.newOffer(now, client, known), nil)
+			return
+		}
 		if granted == nil {
 			reply(nil, readDialError(answer))
 			return
@@ -209,7 +213,7 @@ func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *servic
 	switch {
 	case t.pool.IsBlocked(client.identity):
 		refusal = newBlockedError(client.identity)
-	case target == nil:
+	case target == nil || target.isRetained && target.monitor.state == listenerExited:
 		refusal = newError(apierror.Rejected, "binding=%x of service %q is not online", header.Binding, granted.name)
 	case !isResumed && target.monitor.state != listenerReachable:
 		t.warnClient(client, target)

@@ -51,8 +51,10 @@ func (r *route) isLastResort(now clock.Instant) bool { return r.isDraining || no
 
 // routeEntry is shared by all listeners with the same egresses, and so by their circuits.
 type routeEntry struct {
-	key    routeKey
-	routes [2]route
+	// isUnknown says that the last answer had no route. A controller that hears other routers may have one.
+	isUnknown bool
+	key       routeKey
+	routes    [2]route
 	// users holds the listeners that refer to the entry.
 	users ordered.Map[*listener, *listener]
 	// timer runs checkRouteTimeouts.
@@ -196,6 +198,10 @@ func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, w
 				t.routeRefreshes.Add(entry, now.Add(protocol.ReportInterval/2))
 			}
 		}
+		if entry != nil {
+			entry.isUnknown = len(received.Routes) == 0
+			t.storeDirectRoutes(now, entry, received.DirectRoutes)
+		}
 	}
 }
 
@@ -253,8 +259,9 @@ func (t *Ingress) announceEntry(now clock.Instant, entry *routeEntry) {
 
 func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
-		MaxSize: maxRouteBatchSize,
-		IsLive:  (*routeEntry).isNeeded,
+		MaxSize:      maxRouteBatchSize,
+		IsLive:       (*routeEntry).isNeeded,
+		IsIncomplete: func(entry *routeEntry) bool { return entry.isUnknown },
 		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
 			request := &wirev1.RouteRequest{AvoidLinks: t.avoidedHops.CloneValues(), AvoidRouters: t.avoidedRouters.CloneValues()}
 			for _, entry := range entries {

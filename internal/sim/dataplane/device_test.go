@@ -35,6 +35,8 @@ type device struct {
 	listenerCount int
 	// rejectionRate is the share of streams that the host's application rejects unread.
 	rejectionRate float64
+	// rejectionCode replaces REJECTED unless it is 0.
+	rejectionCode apierror.Code
 	// hasLostRouterSilently says that it has held a connection to a router that did not answer.
 	hasLostRouterSilently bool
 	load                  loadRecord

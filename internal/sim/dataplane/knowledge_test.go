@@ -27,6 +27,7 @@ func newKnowledgeRecords() knowledgeRecords {
 }
 
 func (r *router) observeRequest(request *wirev1.RouterMessage) {
+	r.counts["requested tickets"] += len(request.GetTickets().GetServiceIds())
 	if request.GetDial() != nil || request.GetBind() != nil || request.GetBlocks() != nil {
 		r.records.knowledge.requests[request.RequestId] = request
 	}

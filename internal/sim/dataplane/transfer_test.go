@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -143,7 +144,7 @@ func (d *device) acceptStream(now clock.Instant, stream *endpoint.Stream) {
 	t := d.checkAcceptance(stream)
 	if t == nil || d.random.Float64() < d.rejectionRate {
 		d.counts["rejected streams"]++
-		d.runAfter(0, func(now clock.Instant) { _ = stream.Reject(now, apierror.Rejected) })
+		d.runAfter(0, func(now clock.Instant) { _ = stream.Reject(now, cmp.Or(d.rejectionCode, apierror.Rejected)) })
 		return
 	}
 	d.trace("%s accepts stream %d", d.name, t.number)

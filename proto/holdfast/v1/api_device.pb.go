@@ -670,9 +670,11 @@ type Directory struct {
 	// DER SubjectPublicKeyInfo of removed controllers' intermediate CAs.
 	RevokedIssuers [][]byte `protobuf:"bytes,5,rep,name=revoked_issuers,json=revokedIssuers,proto3" json:"revoked_issuers,omitempty"`
 	// For the request's router_ids.
-	RouterNames   map[uint32]string `protobuf:"bytes,6,rep,name=router_names,json=routerNames,proto3" json:"router_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RouterNames map[uint32]string `protobuf:"bytes,6,rep,name=router_names,json=routerNames,proto3" json:"router_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Up to 64 routers that the caller may use, and whose address this controller does not know.
+	UnknownRouters []string `protobuf:"bytes,60,rep,name=unknown_routers,json=unknownRouters,proto3" json:"unknown_routers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -743,6 +745,13 @@ func (x *Directory) GetRevokedIssuers() [][]byte {
 func (x *Directory) GetRouterNames() map[uint32]string {
 	if x != nil {
 		return x.RouterNames
+	}
+	return nil
+}
+
+func (x *Directory) GetUnknownRouters() []string {
+	if x != nil {
+		return x.UnknownRouters
 	}
 	return nil
 }
@@ -949,14 +958,15 @@ const file_holdfast_v1_api_device_proto_rawDesc = "" +
 	"\arouters\x18\x01 \x03(\tR\arouters\x12\x1b\n" +
 	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\x12\x1d\n" +
 	"\n" +
-	"router_ids\x18\x03 \x03(\rR\trouterIds\"\xc4\x02\n" +
+	"router_ids\x18\x03 \x03(\rR\trouterIds\"\xed\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12 \n" +
 	"\vcontrollers\x18\x02 \x03(\tR\vcontrollers\x124\n" +
 	"\arouters\x18\x03 \x03(\v2\x1a.holdfast.v1.RouterAddressR\arouters\x12\x14\n" +
 	"\x05roots\x18\x04 \x03(\fR\x05roots\x12'\n" +
 	"\x0frevoked_issuers\x18\x05 \x03(\fR\x0erevokedIssuers\x12J\n" +
-	"\frouter_names\x18\x06 \x03(\v2'.holdfast.v1.Directory.RouterNamesEntryR\vrouterNames\x1a>\n" +
+	"\frouter_names\x18\x06 \x03(\v2'.holdfast.v1.Directory.RouterNamesEntryR\vrouterNames\x12'\n" +
+	"\x0funknown_routers\x18< \x03(\tR\x0eunknownRouters\x1a>\n" +
 	"\x10RouterNamesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +

@@ -308,6 +308,11 @@ func (m *Directory) CloneVT() *Directory {
 		}
 		r.RouterNames = tmpContainer
 	}
+	if rhs := m.UnknownRouters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnknownRouters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -759,6 +764,15 @@ func (this *Directory) EqualVT(that *Directory) bool {
 		if !ok {
 			return false
 		}
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnknownRouters) != len(that.UnknownRouters) {
+		return false
+	}
+	for i, vx := range this.UnknownRouters {
+		vy := that.UnknownRouters[i]
 		if vx != vy {
 			return false
 		}
@@ -1451,6 +1465,17 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnknownRouters) > 0 {
+		for iNdEx := len(m.UnknownRouters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnknownRouters[iNdEx])
+			copy(dAtA[i:], m.UnknownRouters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnknownRouters[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.RouterNames) > 0 {
 		for k := range m.RouterNames {
 			v := m.RouterNames[k]
@@ -1928,6 +1953,12 @@ func (m *Directory) SizeVT() (n int) {
 			_ = v
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
+		}
+	}
+	if len(m.UnknownRouters) > 0 {
+		for _, s := range m.UnknownRouters {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -3825,6 +3856,38 @@ func (m *Directory) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.RouterNames[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownRouters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnknownRouters = append(m.UnknownRouters, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -810,7 +810,7 @@ type Resolve struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// A listener that the offer must list if it is online, to resume a stream.
 	Binding uint64 `protobuf:"fixed64,2,opt,name=binding,proto3" json:"binding,omitempty"`
-	// Skips the cache: the device needs a grant, or can use none of the cached listeners.
+	// Skips the cache while a controller answers: the device needs a grant, or can use none of the cached listeners.
 	SkipCache bool `protobuf:"varint,3,opt,name=skip_cache,json=skipCache,proto3" json:"skip_cache,omitempty"`
 	// The greatest log index that the device knows.
 	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`

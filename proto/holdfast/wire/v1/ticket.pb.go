@@ -1017,9 +1017,11 @@ func (x *RouteKey) GetSecond() uint32 {
 // RouteEntry holds up to two routes from one ingress, better first. They share
 // no transit router and no egress, where the topology allows.
 type RouteEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *RouteKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    *RouteKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Routes []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	// If there is no route: one over a direct link to each egress that, like the ingress, has no link to a transit router.
+	DirectRoutes  []*Route `protobuf:"bytes,60,rep,name=direct_routes,json=directRoutes,proto3" json:"direct_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1066,13 @@ func (x *RouteEntry) GetKey() *RouteKey {
 func (x *RouteEntry) GetRoutes() []*Route {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *RouteEntry) GetDirectRoutes() []*Route {
+	if x != nil {
+		return x.DirectRoutes
 	}
 	return nil
 }
@@ -1231,11 +1240,12 @@ const file_holdfast_wire_v1_ticket_proto_rawDesc = "" +
 	"is_unheard\x18= \x01(\bR\tisUnheard\"8\n" +
 	"\bRouteKey\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x16\n" +
-	"\x06second\x18\x02 \x01(\rR\x06second\"k\n" +
+	"\x06second\x18\x02 \x01(\rR\x06second\"\xa9\x01\n" +
 	"\n" +
 	"RouteEntry\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.holdfast.wire.v1.RouteKeyR\x03key\x12/\n" +
-	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\"\x8d\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x17.holdfast.wire.v1.RouteR\x06routes\x12<\n" +
+	"\rdirect_routes\x18< \x03(\v2\x17.holdfast.wire.v1.RouteR\fdirectRoutes\"\x8d\x01\n" +
 	"\x05Route\x12\x18\n" +
 	"\arouters\x18\x01 \x03(\rR\arouters\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12%\n" +
@@ -1279,11 +1289,12 @@ var file_holdfast_wire_v1_ticket_proto_depIdxs = []int32{
 	11, // 2: holdfast.wire.v1.TicketListener.egresses:type_name -> holdfast.wire.v1.TicketEgress
 	12, // 3: holdfast.wire.v1.RouteEntry.key:type_name -> holdfast.wire.v1.RouteKey
 	14, // 4: holdfast.wire.v1.RouteEntry.routes:type_name -> holdfast.wire.v1.Route
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 5: holdfast.wire.v1.RouteEntry.direct_routes:type_name -> holdfast.wire.v1.Route
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_ticket_proto_init() }

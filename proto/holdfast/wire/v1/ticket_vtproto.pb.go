@@ -396,6 +396,13 @@ func (m *RouteEntry) CloneVT() *RouteEntry {
 		}
 		r.Routes = tmpContainer
 	}
+	if rhs := m.DirectRoutes; rhs != nil {
+		tmpContainer := make([]*Route, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DirectRoutes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -908,6 +915,23 @@ func (this *RouteEntry) EqualVT(that *RouteEntry) bool {
 	}
 	for i, vx := range this.Routes {
 		vy := that.Routes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Route{}
+			}
+			if q == nil {
+				q = &Route{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.DirectRoutes) != len(that.DirectRoutes) {
+		return false
+	}
+	for i, vx := range this.DirectRoutes {
+		vy := that.DirectRoutes[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Route{}
@@ -1847,6 +1871,20 @@ func (m *RouteEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DirectRoutes) > 0 {
+		for iNdEx := len(m.DirectRoutes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DirectRoutes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Routes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2314,6 +2352,12 @@ func (m *RouteEntry) SizeVT() (n int) {
 		for _, e := range m.Routes {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DirectRoutes) > 0 {
+		for _, e := range m.DirectRoutes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -4711,6 +4755,40 @@ func (m *RouteEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Routes = append(m.Routes, &Route{})
 			if err := m.Routes[len(m.Routes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectRoutes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectRoutes = append(m.DirectRoutes, &Route{})
+			if err := m.DirectRoutes[len(m.DirectRoutes)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
