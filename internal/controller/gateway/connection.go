@@ -191,6 +191,10 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 		return nil
 	}
 	received := &Request{conn: c, arrivedAt: c.wire.LastReceived(), batch: batch}
+	if c.ingress != nil && len(payload) > maxEagerReportSize && isCircuitReport(payload) {
+		received.submitReport(payload)
+		return nil
+	}
 	if err := received.message.UnmarshalVT(payload); err != nil {
 		return apierror.New(apierror.InvalidArgument, "decode RouterMessage: %v", err)
 	}

@@ -45,6 +45,8 @@ type Request struct {
 	// batch belongs to the reader or worker that runs the request. It is nil on any other goroutine.
 	batch   *transport.Batch
 	message wirev1.RouterMessage
+	// undecoded is nil unless Run has yet to decode message.
+	undecoded []byte
 }
 
 // handling says how the scheduler treats an operation.
@@ -152,6 +154,9 @@ func (r *Request) Refuse(batch *transport.Batch, err error) {
 // a denial once it has caught up, or answers STALE_REPLICA.
 func (r *Request) Run(batch *transport.Batch) {
 	r.batch = batch
+	if r.undecoded != nil && !r.decodeReport() {
+		return
+	}
 	g := r.conn.gateway
 	state := g.authority.ReadState()
 	reply, err := r.decide(&state)
