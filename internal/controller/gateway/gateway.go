@@ -5,6 +5,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -72,6 +73,7 @@ type Options struct {
 // CollectChanges, PushConfigs, PushBlocks, SweepCircuits) start no goroutine and never wait.
 // Start runs the steps, and ServeConn the connections, on goroutines.
 type Gateway struct {
+	name        string
 	id          ids.Controller
 	incarnation ids.Incarnation
 	store       *store.Store
@@ -136,6 +138,7 @@ func (t trigger) signal() {
 func New(options Options) *Gateway {
 	g := &Gateway{
 		id:          ids.Controller(options.Credentials.ID),
+		name:        options.Credentials.Name,
 		incarnation: options.Incarnation,
 		readClock:   options.ReadClock,
 		store:       options.Store,
@@ -171,7 +174,7 @@ func New(options Options) *Gateway {
 // Start runs the workers and the steps until Close.
 func (g *Gateway) Start() {
 	// One processor stays free to poll the network and to run consensus.
-	g.scheduler = schedule.New(max(2, runtime.GOMAXPROCS(0)-1))
+	g.scheduler = schedule.New(fmt.Sprintf("controller %q", g.name), max(2, runtime.GOMAXPROCS(0)-1))
 	g.tasks.Go(g.runStatusLoop)
 	g.tasks.Go(func() { g.runOnChange(g.configTrigger, maxConfigPause, g.PushConfigs) })
 	g.tasks.Go(g.runChangeLoop)

@@ -17,7 +17,7 @@ const httpsLaneCount = 64
 
 // httpsSource stands for one router in the scheduling of HTTPS requests.
 type httpsSource struct {
-	lane    schedule.Lane
+	lanes   [schedule.ClassCount]schedule.Lane
 	budgets budgets
 }
 
@@ -96,7 +96,7 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, de
 	if err := source.budgets.admit(identity, rule.budget, arrivedAt); err != nil {
 		task.Refuse(nil, err)
 	} else {
-		g.scheduler.Submit(&source.lane, schedule.Request{Task: task, Class: rule.class, Identity: identity / httpsLaneCount, ArrivedAt: arrivedAt})
+		g.scheduler.Submit(&source.lanes[rule.class], schedule.Request{Task: task, Class: rule.class, Identity: identity, ArrivedAt: arrivedAt})
 	}
 	select {
 	case err := <-task.result:

@@ -224,6 +224,7 @@ func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 	if reply.RequestId = r.message.RequestId; reply.RequestId == 0 {
 		return nil
 	}
+	reply.Load = r.findLoad()
 	size := reply.SizeVT()
 	switch {
 	case size <= maxUrgentReplySize:
@@ -232,7 +233,7 @@ func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 	case size > maxFrameSize:
 		return apierror.New(apierror.InvalidArgument, "the reply is too large: size=%d limit=%d", size, maxFrameSize)
 	case r.operation != operationReport && c.wire.QueueSize() > maxReplyBacklog:
-		return schedule.NewOverloadError("the router's send queue is full")
+		return schedule.NewOverloadError("the send queue to router %q exceeds limit=%d bytes", c.peer.Name, maxReplyBacklog)
 	case identity != 0:
 		c.budgets.chargeReply(identity, size, c.gateway.readClock())
 	}
@@ -243,6 +244,16 @@ func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 // sendError drops the error of a message that is not a request.
 func (r *Request) sendError(err error) {
 	if r.message.RequestId != 0 {
-		_ = r.conn.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(r.message.RequestId, err))
+		message := newErrorMessage(r.message.RequestId, err)
+		message.Load = r.findLoad()
+		_ = r.conn.wire.SendMessage(r.batch, protocol.Flow{}, protocol.FlagUrgent, message)
 	}
+}
+
+// findLoad returns the level that applies to the request, or nil.
+func (r *Request) findLoad() *wirev1.Load {
+	if r.operation != operationLogin {
+		return nil
+	}
+	return r.conn.gateway.scheduler.Load()
 }

@@ -92,7 +92,7 @@ func (p workerPool) Submit(r *Request) {
 		scheduler.WaitForRoom(lane)
 	}
 	scheduler.Submit(lane, schedule.Request{
-		Task: r, Class: rule.class, Required: rule.isRequired, Identity: r.device.GetIdentityId(), Size: r.size, ArrivedAt: r.arrivedAt,
+		Task: r, Class: rule.class, Required: rule.isRequired, Source: uint64(r.conn.id), Identity: r.device.GetIdentityId(), Size: r.size, ArrivedAt: r.arrivedAt,
 	})
 }
 

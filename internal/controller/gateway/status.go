@@ -118,7 +118,7 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 			if next.cursor = conn.cursor; status.Ready {
 				status.Changes, next.cursor = g.buildChanges(state.Snapshot, conn.cursor)
 			}
-			next.message = &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Status{Status: status}}
+			next.message = &wirev1.ControllerMessage{Load: g.scheduler.Load(), Body: &wirev1.ControllerMessage_Status{Status: status}}
 			updates[conn.cursor] = next
 		}
 		conn.cursor = next.cursor

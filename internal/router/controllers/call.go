@@ -93,14 +93,12 @@ func (p *Pool) Call(now clock.Instant, request Call) {
 	p.pendingSizes[keyPrefix] += started.size
 	p.retryBudget = min(p.retryBudget+retryRatio, maxRetryBudget)
 	if size := p.pendingSizes[keyPrefix]; request.Device != nil && size > maxKeySize {
-		started.failure = apierror.ToProto(&apierror.Error{
+		started.refuse(now, &apierror.Error{
 			Code: apierror.Overloaded, RetryAfter: 100 * time.Millisecond,
 			Message: fmt.Sprintf("the identity has too many unanswered requests at this router: size=%d limit=%d", size, maxKeySize),
 		})
-		started.timer.Fire = started.fail
-		p.Timers.Schedule(&started.timer, now)
-	} else if target := started.selectTarget(); target != nil {
-		started.askController(now, target)
+	} else if target := started.selectTarget(now); target != nil {
+		started.start(now, target)
 	} else {
 		p.Timers.Schedule(&started.timer, now)
 	}
@@ -108,7 +106,7 @@ func (p *Pool) Call(now clock.Instant, request Call) {
 
 // advance asks the next controller, waits or fails.
 func (c *call) advance(now clock.Instant, mayAsk bool) {
-	target := c.selectTarget()
+	target := c.selectTarget(now)
 	connectDeadline := c.pool.availableAt.Add(connectWait)
 	switch {
 	case now.Sub(c.startedAt) >= requestTimeout:
@@ -143,6 +141,9 @@ func (c *call) shouldAwaitReply(sent attempt) bool {
 }
 
 func (c *call) askController(now clock.Instant, target *Session) {
+	if c.Request.GetLogin() != nil {
+		target.load.Take(now)
+	}
 	index := len(c.attempts)
 	c.attempts = append(c.attempts, attempt{target: target, checkedAt: now, isPending: true})
 	var flags protocol.Flags
@@ -172,7 +173,7 @@ func (c *call) isInformed(candidate *Session) bool {
 }
 
 // selectTarget asks no controller that could allow what is revoked, while an informed one can answer.
-func (c *call) selectTarget() *Session {
+func (c *call) selectTarget(now clock.Instant) *Session {
 	hasInformed := c.pool.hasResponsive(func(other *Session) bool { return c.isInformed(other) && c.isCapable(other) && !other.isOverdue() })
 	var best *Session
 	for _, candidate := range c.pool.sessions {
@@ -191,6 +192,7 @@ func (c *call) selectTarget() *Session {
 			compareKnowledge(candidate, best),
 			preferTrue(!candidate.status.IsWarmingUp, !best.status.IsWarmingUp),
 			preferTrue(!c.isRegionSilent(candidate), !c.isRegionSilent(best)),
+			preferTrue(c.isAdmitted(now, candidate), c.isAdmitted(now, best)),
 			compareDistance(candidate, best),
 		) < 0 {
 			best = candidate

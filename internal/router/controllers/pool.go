@@ -73,7 +73,8 @@ type Pool struct {
 	// pendingSizes holds the size of the unfinished calls of each key, by token.KeyPrefix.
 	pendingSizes map[uint64]int
 	// waitingCalls have found no controller to ask.
-	waitingCalls []*call
+	waitingCalls   []*call
+	deferredLogins deferredLogins
 	// heartbeatHooks run at each heartbeat.
 	heartbeatHooks []func(now clock.Instant)
 

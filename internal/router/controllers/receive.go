@@ -17,6 +17,9 @@ func (p *Pool) Receive(now clock.Instant, session *Session, message *wirev1.Cont
 	wasResponsive := session.IsResponsive()
 	session.detector.Receive(now)
 	p.Timers.Schedule(&session.timer, session.detector.Deadline())
+	if message.Load != nil {
+		session.load.Update(now, message.Load, p.Random)
+	}
 	if message.RequestId != 0 {
 		session.handleReply(now, message)
 	} else if err := p.handleNotice(now, session, message); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -53,6 +54,8 @@ type Session struct {
 	requests   ordered.Map[uint64, pendingRequest]
 	// pendingSize sums the sizes of requests.
 	pendingSize int
+	// load is the controller's level for logins.
+	load overload.Limit
 
 	// status is nil until the controller has answered Hello.
 	status *wirev1.Status

@@ -39,15 +39,16 @@ type options struct {
 	// survivorCount is the number of controllers that share the load, of which one runs.
 	survivorCount int
 	// missShare is the fraction of circuits that wait for a dial.
-	missShare   float64
-	rate        float64
-	duration    time.Duration
-	overload    bool
-	https       bool
-	roofline    bool
-	profileFile string
-	format      string
-	logger      *slog.Logger
+	missShare      float64
+	rate           float64
+	duration       time.Duration
+	overload       bool
+	overloadFactor float64
+	https          bool
+	roofline       bool
+	profileFile    string
+	format         string
+	logger         *slog.Logger
 }
 
 // NewCommand returns the bench command. It must be mounted at the root, because
@@ -95,7 +96,8 @@ func (o *options) bindCommand(command *cobra.Command, run func(*benchmark, conte
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the population and the arrivals")
 	flags.Float64Var(&o.rate, "rate", 0, "measure this rate per second instead of searching for the highest")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "length of the reported measurement")
-	flags.BoolVar(&o.overload, "overload", false, "afterwards offer three times the rate, and measure goodput and recovery")
+	flags.BoolVar(&o.overload, "overload", false, "afterwards offer a multiple of the rate, and measure goodput and recovery")
+	flags.Float64Var(&o.overloadFactor, "factor", 3, "the multiple that --overload offers")
 	flags.StringVarP(&o.format, "output", "o", "table", "table, json or yaml")
 }
 
@@ -111,6 +113,8 @@ func (o *options) validate() error {
 		return fmt.Errorf("--miss-share=%v must be between 0 and 1", o.missShare)
 	case !(o.rate >= 0 && o.rate <= maxRate):
 		return fmt.Errorf("--rate=%v must be between 0 and %v", o.rate, maxRate)
+	case !(o.overloadFactor >= 1 && o.overloadFactor <= 100):
+		return fmt.Errorf("--factor=%v must be between 1 and 100", o.overloadFactor)
 	case o.duration < time.Second || o.duration > 2*time.Minute:
 		return fmt.Errorf("--duration=%s must be between 1s and 2m", o.duration)
 	case o.https && o.kind != kindLogin:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -22,6 +23,12 @@ type requestBuilder func(*device, *rand.Rand) (*wirev1.RouterMessage, verifier)
 func (f *fleet) newRequestStream(kind string, buildRequest requestBuilder) stream {
 	return func(random *rand.Rand, started operation) {
 		member := &f.devices[random.IntN(len(f.devices))]
+		if kind == kindLogin {
+			if refusal := member.router.admitLogin(); refusal != nil {
+				started.finish(clock.ReadProcessClock(), refusal)
+				return
+			}
+		}
 		request, verify := buildRequest(member, random)
 		member.startRequest(kind, request, verify, started)
 	}

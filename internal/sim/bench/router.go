@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/sim/plan"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
@@ -41,6 +43,9 @@ type router struct {
 	pending map[uint64]replyHandler
 	// changedDevices have a session that the controller's presence lacks.
 	changedDevices []*device
+	// load is the controller's level for logins.
+	load   overload.Limit
+	random *rand.Rand
 	circuitLedger
 	reportQueue
 }
@@ -55,6 +60,7 @@ func (r *router) connect(ctx context.Context, address string) error {
 	}
 	r.conn, r.pending = transport.NewConn(secured, connectionLimits), map[uint64]replyHandler{}
 	r.send(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Hello{Hello: &wirev1.Hello{Incarnation: r.incarnation(), Address: r.node.Name + ".invalid:1"}}})
+	r.random = rand.New(rand.NewPCG(r.incarnation(), 0))
 	r.windowOpened = make(chan struct{}, 1)
 	ended := make(chan struct{})
 	r.fleet.tasks.Go(func() {
@@ -90,6 +96,18 @@ func (r *router) startRequest(message *wirev1.RouterMessage, handle replyHandler
 	} else {
 		handle(nil, r.newDisconnectError(net.ErrClosed))
 	}
+}
+
+// admitLogin returns the refusal of a login that the controller's level does not admit. A real router would first let it wait.
+func (r *router) admitLogin() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := clock.ReadProcessClock()
+	if r.load.NextAllowedAt(now) > now {
+		return apierror.Overloaded
+	}
+	r.load.Take(now)
+	return nil
 }
 
 // A controller must shed overload without dropping connections.
@@ -135,6 +153,9 @@ func (r *router) readMessages() {
 			return
 		}
 		r.mutex.Lock()
+		if message.Load != nil {
+			r.load.Update(clock.ReadProcessClock(), message.Load, r.random)
+		}
 		handle := r.pending[message.RequestId]
 		delete(r.pending, message.RequestId)
 		r.mutex.Unlock()

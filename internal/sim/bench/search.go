@@ -23,7 +23,6 @@ const (
 	// BackOffFactor lowers the rate after a full-length measurement has failed.
 	BackOffFactor = 0.92
 
-	overloadFactor = 3
 	// normalFactor is the share of the peak rate that follows an overload.
 	normalFactor = 0.7
 	// normalDuration is how long that share is offered.
@@ -183,7 +182,7 @@ type overloadResult struct {
 
 func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate float64) (*overloadResult, error) {
 	overloadDuration := (b.duration / 2).Truncate(windowLength)
-	phases := []phase{{overloadFactor * peakRate, overloadDuration}, {normalFactor * peakRate, normalDuration}}
+	phases := []phase{{b.overloadFactor * peakRate, overloadDuration}, {normalFactor * peakRate, normalDuration}}
 	prepareHeap(phases...)
 	if offered.statusGap != nil {
 		offered.statusGap.Store(0)
@@ -200,7 +199,7 @@ func (b *benchmark) measureOverload(ctx context.Context, offered load, peakRate 
 	}
 	normal := outcomes.windows[overloadWindowCount:]
 	measured := &overloadResult{
-		OfferedPerSecond: overloadFactor * peakRate,
+		OfferedPerSecond: b.overloadFactor * peakRate,
 		RecoveryMs:       findRecoveryMs(normal, func(w *window) *timeliness { return &w.all }),
 	}
 	measured.DeviceRecoveryMs = measured.RecoveryMs

@@ -1,12 +1,10 @@
 package schedule
 
 import (
-	"encoding/binary"
-	"io"
-	"os"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
 // A cheap task costs less than reading it, so handing it to a worker only adds
@@ -55,42 +53,17 @@ func (s *Scheduler) adjustInlineBudget(latestDelay time.Duration) {
 	}
 }
 
-// startPollProbe measures how long a readable descriptor waits for its
-// goroutine, by sending the time through a pipe. Without a pipe the inline
-// budget stays 0.
-func (s *Scheduler) startPollProbe() {
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		return
+// probeInput adjusts the inline budget until the Scheduler closes.
+func (s *Scheduler) probeInput() {
+	for interval := probeInterval; ; {
+		select {
+		case <-s.done:
+			return
+		case <-time.After(interval):
+		}
+		s.adjustInlineBudget(overload.MeasureInputDelay())
+		if interval = probeInterval; s.inlineBudget.Load() == maxInlineBudget && s.previousPollDelay < maxPollDelay/10 {
+			interval = idleProbeInterval
+		}
 	}
-	// nextInterval carries the time until the next probe.
-	nextInterval := make(chan time.Duration, 1)
-	s.workers.Go(func() {
-		defer reader.Close()
-		var sentAt [8]byte
-		for {
-			if _, err := io.ReadFull(reader, sentAt[:]); err != nil {
-				return
-			}
-			s.adjustInlineBudget(s.readClock().Sub(clock.Instant(binary.BigEndian.Uint64(sentAt[:]))))
-			if s.inlineBudget.Load() == maxInlineBudget && s.previousPollDelay < maxPollDelay/10 {
-				nextInterval <- idleProbeInterval
-			} else {
-				nextInterval <- probeInterval
-			}
-		}
-	})
-	s.workers.Go(func() {
-		defer writer.Close()
-		for interval := probeInterval; ; interval = <-nextInterval {
-			select {
-			case <-s.done:
-				return
-			case <-time.After(interval):
-			}
-			if _, err := writer.Write(binary.BigEndian.AppendUint64(nil, uint64(s.readClock()))); err != nil {
-				return
-			}
-		}
-	})
 }

@@ -1,13 +1,14 @@
 // Package schedule runs requests on a fixed number of workers and sheds what
 // they cannot serve in time.
 //
-// Classes share the workers by weight. Within a class, lanes take turns, so a
-// router with a long backlog delays only itself. Work outside the workers is
+// Classes share the workers by weight. Within a class, lanes take turns, and within a lane identities,
+// so a router or a device with a long backlog delays only itself. Work outside the workers is
 // limited by the poll delay, so overload delays consensus and heartbeats by
 // tens of milliseconds, not by the backlog.
 package schedule
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,11 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/fairqueue"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // Class is a kind of request with a guaranteed share of the workers.
@@ -48,23 +53,12 @@ func (c Class) isBulk() bool { return c == Reroute || c == Background }
 const (
 	maxTurnLength = 32
 
-	// A class is congested once it has had a backlog for congestionInterval.
-	// Its queue timeout then falls, so that a burst is absorbed and sustained
-	// overload does not build a standing queue.
-	congestionInterval = 250 * time.Millisecond
-	burstTimeout       = time.Second
-	congestedTimeout   = 25 * time.Millisecond
-
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
 
-	// A lane refuses or delays tasks beyond these limits.
-	maxLaneLength = 4096
-	maxLaneSize   = 8 << 20
-	// An identity may fill a quarter of a lane, or congestedTurnCount turns while its class is congested.
-	maxIdentityLength   = maxLaneLength / 4
-	congestedTurnCount  = 2
-	identityBucketCount = 32
+	// maxLaneSize bounds the memory of a lane's required tasks, and that of its others. Each counts as its size plus requestOverhead.
+	maxLaneSize     = 8 << 20
+	requestOverhead = 2 << 10
 )
 
 // Task is one request. Exactly one of its methods is called, unless the Scheduler closes first.
@@ -81,15 +75,17 @@ type Request struct {
 	Class Class
 	// Required tasks are never shed. Their source must call WaitForRoom instead.
 	Required bool
+	// Source is the router, and Identity the device.
+	Source   uint64
 	Identity uint32
 	// Size is the memory that the task holds, in bytes.
 	Size      int
 	ArrivedAt clock.Instant
 }
 
-// Lane is one source's queue. Its zero value runs tasks in parallel.
+// Lane is one source's queue in one class. Its zero value runs tasks in parallel.
 type Lane struct {
-	// Ordered makes each task finish before the next starts.
+	// Ordered makes each task finish before the next starts. Those of one identity start in order.
 	Ordered bool
 
 	// unfinishedCount counts the tasks that are queued or on a worker.
@@ -98,24 +94,20 @@ type Lane struct {
 	usage laneUsage
 
 	// The other fields are guarded by Scheduler.mutex.
-	requests        queue[Request]
-	size            int
-	identityLengths [identityBucketCount]uint16
+	requests     fairqueue.Queue[uint32, Request]
+	class        Class
+	requiredSize int
 	// scheduled means that the lane is in a class's queue or, if Ordered, on a worker.
 	scheduled bool
 }
 
 type classState struct {
-	lanes queue[*Lane]
+	lanes fifo.Queue[*Lane]
 	// virtualTime is the worker time that the class has used, divided by its weight.
 	virtualTime time.Duration
 	queuedCount int
-	// backloggedAt is when queuedCount last rose from 0.
-	backloggedAt clock.Instant
-}
-
-func (c *classState) isCongested(now clock.Instant) bool {
-	return c.queuedCount > 0 && now.Sub(c.backloggedAt) > congestionInterval
+	// delay is the wait of the task that left last.
+	delay time.Duration
 }
 
 // Scheduler is safe for concurrent use.
@@ -125,7 +117,7 @@ type Scheduler struct {
 	done         chan struct{}
 	inlineBudget atomic.Int32
 	_            [64]byte // Keeps inlineBudget out of the cache line of mutex.
-	// previousPollDelay belongs to the poll probe.
+	// previousPollDelay belongs to probeInput.
 	previousPollDelay time.Duration
 
 	// mutex is a leaf: no Task method runs under it.
@@ -137,13 +129,17 @@ type Scheduler struct {
 	// idleBulkCount is how many more workers may run bulk classes.
 	idleBulkCount int
 	closed        bool
+	// level spaces the logins of each router, which are most of the public-key work. load is its last value.
+	level overload.Level
+	load  atomic.Pointer[wirev1.Load]
 }
 
-// New starts workerCount workers.
-func New(workerCount int) *Scheduler {
+// New starts workerCount workers. node names the controller in refusals.
+func New(node string, workerCount int) *Scheduler {
 	s := newScheduler(clock.ReadProcessClock)
 	s.idleBulkCount = (workerCount + 1) / 2
-	s.startPollProbe()
+	s.level.Node = node
+	s.workers.Go(s.probeInput)
 	for range workerCount {
 		s.workers.Go(s.runWorker)
 	}
@@ -180,19 +176,39 @@ func (s *Scheduler) QueuedCount() int {
 	return count
 }
 
+// Load returns what to tell the routers, or nil. The result must not be modified. A nil Scheduler has none.
+func (s *Scheduler) Load() *wirev1.Load {
+	if s == nil || s.load.Load() == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateLevel(s.readClock())
+	return s.level.Load()
+}
+
+func (s *Scheduler) updateLevel(now clock.Instant) {
+	var backlog overload.Backlog
+	if logins := &s.classes[Login]; logins.queuedCount > 0 {
+		backlog = overload.Backlog{Delay: logins.delay, Length: logins.queuedCount, KeyCount: max(logins.lanes.Len(), 1)}
+	}
+	s.level.Update(now, backlog)
+	s.load.Store(s.level.Load())
+}
+
 // Submit queues request on lane, or refuses it at once.
 func (s *Scheduler) Submit(lane *Lane, request Request) {
-	if reason := s.enqueue(lane, request); reason != "" {
-		request.Task.Refuse(nil, NewOverloadError(reason))
+	if !s.enqueue(lane, request) {
+		request.Task.Refuse(nil, NewOverloadError("%s has queued the share of identity_id=%d of limit=%d bytes for this router", s.level.Node, request.Identity, maxLaneSize))
 	}
 }
 
 // NewOverloadError returns OVERLOADED with a random retry delay, so that retries do not arrive together.
-func NewOverloadError(reason string) error {
-	return &apierror.Error{Code: apierror.Overloaded, Message: reason, RetryAfter: minRetryDelay + rand.N(maxRetryDelay-minRetryDelay)}
+func NewOverloadError(format string, arguments ...any) error {
+	return &apierror.Error{Code: apierror.Overloaded, Message: fmt.Sprintf(format, arguments...), RetryAfter: minRetryDelay + rand.N(maxRetryDelay-minRetryDelay)}
 }
 
-func (l *Lane) isFull() bool { return l.requests.length >= maxLaneLength || l.size >= maxLaneSize }
+func (l *Lane) isFull() bool { return l.requiredSize >= maxLaneSize }
 
 // WaitForRoom blocks while lane is full. A task must not call it.
 func (s *Scheduler) WaitForRoom(lane *Lane) {
@@ -206,54 +222,46 @@ func (s *Scheduler) WaitForRoom(lane *Lane) {
 	}
 }
 
-func (s *Scheduler) enqueue(lane *Lane, request Request) (refusalReason string) {
+func (s *Scheduler) enqueue(lane *Lane, request Request) (isQueued bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	class := &s.classes[request.Class]
-	if !request.Required {
-		identityLimit := maxIdentityLength
-		if class.isCongested(request.ArrivedAt) {
-			identityLimit = congestedTurnCount * classes[request.Class].turnLength
-		}
-		identityLength := &lane.identityLengths[request.Identity%identityBucketCount]
-		switch {
-		case lane.isFull():
-			return "the router has too many queued requests"
-		case int(*identityLength) >= identityLimit:
-			return "the identity has too many queued requests"
-		}
-		*identityLength++
+	size := requestOverhead + request.Size
+	if request.Required {
+		lane.requiredSize += size
+		size = 0
+	}
+	if request.Class == Login {
+		s.level.RecordArrival(request.Source)
+	}
+	lane.class, lane.requests.MaxSize = request.Class, maxLaneSize
+	if !lane.requests.Push(request.ArrivedAt, request.Identity, request, size) {
+		return false
 	}
 	lane.unfinishedCount.Add(1)
-	lane.requests.push(request)
-	lane.size += request.Size
-	if class.queuedCount++; class.queuedCount == 1 {
-		class.backloggedAt = request.ArrivedAt
-	}
+	s.classes[lane.class].queuedCount++
 	if !lane.scheduled {
 		s.scheduleLane(lane)
 	}
-	return ""
+	return true
 }
 
-// scheduleLane queues lane, if it has tasks, in the class of its first one.
+// scheduleLane queues lane in its class, if it has tasks.
 func (s *Scheduler) scheduleLane(lane *Lane) {
-	if lane.scheduled = lane.requests.length > 0; !lane.scheduled {
+	if lane.scheduled = lane.requests.Len() > 0; !lane.scheduled {
 		return
 	}
-	class := &s.classes[lane.requests.peek().Class]
-	if class.lanes.length == 0 {
+	class := &s.classes[lane.class]
+	if class.lanes.IsEmpty() {
 		// An idle class saves up no share.
 		class.virtualTime = max(class.virtualTime, s.virtualTime)
 	}
-	class.lanes.push(lane)
+	class.lanes.Push(lane)
 	s.laneScheduled.Signal()
 }
 
 // turn is what a worker takes from one lane.
 type turn struct {
 	lane              *Lane
-	class             Class
 	startedAt         clock.Instant
 	accepted, expired []Task
 	batch             transport.Batch
@@ -273,7 +281,7 @@ func (s *Scheduler) runTurn(current *turn) bool {
 		return false
 	}
 	for _, task := range current.expired {
-		task.Refuse(&current.batch, NewOverloadError("the request timed out in the queue"))
+		task.Refuse(&current.batch, NewOverloadError("%s is overloaded: the request waited for timeout=%s", s.level.Node, overload.RefusalTimeout))
 	}
 	for _, task := range current.accepted {
 		task.Run(&current.batch)
@@ -290,8 +298,8 @@ func (s *Scheduler) finishTurn(finished *turn) {
 	now := s.readClock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.classes[finished.class].virtualTime += now.Sub(finished.startedAt) / time.Duration(classes[finished.class].weight)
-	if finished.class.isBulk() {
+	s.classes[finished.lane.class].virtualTime += now.Sub(finished.startedAt) / time.Duration(classes[finished.lane.class].weight)
+	if finished.lane.class.isBulk() {
 		s.idleBulkCount++
 	}
 	if finished.lane.Ordered {
@@ -311,35 +319,33 @@ func (s *Scheduler) advanceTurn(next *turn) bool {
 		return false
 	}
 	now := s.readClock()
-	timeout := burstTimeout
-	if class.isCongested(now) {
-		timeout = congestedTimeout
-	}
 	s.virtualTime = max(s.virtualTime, class.virtualTime)
-	lane := class.lanes.pop()
+	lane := class.lanes.Pop()
 	if lane.isFull() {
 		s.laneDrained.Broadcast()
 	}
 	next.lane = lane
-	next.class = lane.requests.peek().Class
 	next.startedAt = now
 	next.accepted = next.accepted[:0]
 	next.expired = next.expired[:0]
-	if next.class.isBulk() {
+	if lane.class.isBulk() {
 		s.idleBulkCount--
 	}
-	for lane.requests.length > 0 && lane.requests.peek().Class == next.class && len(next.accepted) < classes[next.class].turnLength {
-		request := lane.requests.pop()
-		lane.size -= request.Size
+	for lane.requests.Len() > 0 && len(next.accepted) < classes[lane.class].turnLength {
+		request, _ := lane.requests.Pop()
 		class.queuedCount--
-		if !request.Required {
-			lane.identityLengths[request.Identity%identityBucketCount]--
-		}
-		if !request.Required && now.Sub(request.ArrivedAt) > timeout {
+		class.delay = now.Sub(request.ArrivedAt)
+		if request.Required {
+			lane.requiredSize -= requestOverhead + request.Size
+		} else if class.delay >= overload.RefusalTimeout {
 			next.expired = append(next.expired, request.Task)
-		} else {
-			next.accepted = append(next.accepted, request.Task)
+			continue
 		}
+		next.accepted = append(next.accepted, request.Task)
+	}
+	if lane.class == Login {
+		s.level.RecordStarts(len(next.accepted))
+		s.updateLevel(now)
 	}
 	if !lane.Ordered {
 		s.scheduleLane(lane)
@@ -354,7 +360,7 @@ func (s *Scheduler) selectClass() *classState {
 		if Class(i).isBulk() && s.idleBulkCount == 0 {
 			continue
 		}
-		if class := &s.classes[i]; class.lanes.length > 0 && (selected == nil || class.virtualTime < selected.virtualTime) {
+		if class := &s.classes[i]; !class.lanes.IsEmpty() && (selected == nil || class.virtualTime < selected.virtualTime) {
 			selected = class
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
@@ -22,6 +23,7 @@ func (t testTask) Refuse(_ *transport.Batch, err error) { t.refuse(err) }
 type source struct {
 	lane                *Lane
 	class               Class
+	router              uint64
 	identity            uint32
 	cost                time.Duration
 	runCount, shedCount int
@@ -48,7 +50,7 @@ func (sim *simulation) submit(from *source, count int) {
 			run:    func() { from.runCount++; sim.now = sim.now.Add(from.cost) },
 			refuse: func(err error) { from.shedCount++; from.lastRefusal = err },
 		}
-		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Identity: from.identity, Required: from.required, ArrivedAt: sim.now})
+		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Source: from.router, Identity: from.identity, Required: from.required, ArrivedAt: sim.now})
 	}
 }
 
@@ -116,9 +118,30 @@ func TestNoisySourcesShedOnlyThemselves(t *testing.T) {
 		t.Errorf("shed counts: quiet identity %d, quiet router %d, noisy identity %d, noisy router %d",
 			quietIdentity.shedCount, quietRouter.shedCount, noisyIdentity.shedCount, noisyRouter.shedCount)
 	}
-	sim.runFor(100*time.Millisecond, func() {})
+	sim.runFor(overload.RefusalTimeout+100*time.Millisecond, func() {})
 	if count := sim.scheduler.QueuedCount(); count != 0 {
-		t.Errorf("100 ms after the overload, queued count = %d, expected 0", count)
+		t.Errorf("100 ms after the last timeout, queued count = %d, expected 0", count)
+	}
+}
+
+func TestLoginBacklogSetsALevelThatEnds(t *testing.T) {
+	const routerCount, cost = 50, 200 * time.Microsecond
+	sim := newSimulation()
+	var routers []*source
+	for router := range uint64(routerCount) {
+		routers = append(routers, &source{router: router, lane: &Lane{}, class: Login, cost: cost})
+	}
+	sim.runFor(120*time.Millisecond, func() {
+		for _, router := range routers {
+			sim.submit(router, 1)
+		}
+	})
+	if interval := time.Duration(sim.scheduler.Load().GetIntervalUs()) * time.Microsecond; interval < routerCount*cost/2 || interval > 4*routerCount*cost {
+		t.Errorf("interval=%s, expected about %s", interval, routerCount*cost)
+	}
+	sim.runFor(4*time.Second, func() {})
+	if load := sim.scheduler.Load(); load != nil {
+		t.Errorf("load=%v after the overload, expected none", load)
 	}
 }
 
@@ -135,15 +158,15 @@ func TestBurstIsAbsorbedAndRequiredTasksNeverExpire(t *testing.T) {
 	}
 }
 
-func TestOrderedLaneKeepsOrderAcrossClassesAndWorkers(t *testing.T) {
-	scheduler, lane := New(4), &Lane{Ordered: true}
+func TestOrderedLaneKeepsOrderAcrossWorkers(t *testing.T) {
+	scheduler, lane := New("test", 4), &Lane{Ordered: true}
 	defer scheduler.Close()
-	// The count exceeds maxLaneLength, so the submitter may have to wait.
-	const taskCount = 5 * maxLaneLength
+	// The count exceeds the size of a lane, so the submitter may have to wait.
+	const taskCount = 5 * maxLaneSize / requestOverhead
 	next, done := 0, make(chan struct{})
 	for i := range taskCount {
 		scheduler.WaitForRoom(lane)
-		scheduler.Submit(lane, Request{Class: Class(i / 3 % int(ClassCount)), Required: true, Task: testTask{run: func() {
+		scheduler.Submit(lane, Request{Class: Dial, Required: true, Task: testTask{run: func() {
 			if next != i {
 				t.Errorf("task %d ran at position %d", i, next)
 			}
@@ -182,7 +205,7 @@ func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 }
 
 func TestBulkWorkLeavesWorkersFree(t *testing.T) {
-	scheduler, release, done := New(2), make(chan struct{}), make(chan struct{})
+	scheduler, release, done := New("test", 2), make(chan struct{}), make(chan struct{})
 	defer scheduler.Close()
 	defer close(release)
 	started := make(chan struct{}, 2)

@@ -455,6 +455,8 @@ func (*RouterMessage_Blocks) isRouterMessage_Body() {}
 type ControllerMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Beside a Status or the answer to a login, while the controller is overloaded. Its level is for the logins of each router.
+	Load *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*ControllerMessage_Error
@@ -515,6 +517,13 @@ func (x *ControllerMessage) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *ControllerMessage) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
 }
 
 func (x *ControllerMessage) GetBody() isControllerMessage_Body {
@@ -994,8 +1003,6 @@ type Status struct {
 	TicketExpiryMs int64 `protobuf:"varint,34,opt,name=ticket_expiry_ms,json=ticketExpiryMs,proto3" json:"ticket_expiry_ms,omitempty"`
 	// Whether routers are still connecting after the controller's start, so that its tickets and routes may be incomplete.
 	IsWarmingUp bool `protobuf:"varint,35,opt,name=is_warming_up,json=isWarmingUp,proto3" json:"is_warming_up,omitempty"`
-	// Present while the controller is overloaded. Its level is for each router.
-	Load *Load `protobuf:"bytes,50,opt,name=load,proto3" json:"load,omitempty"`
 	// Equal at controllers that hear the same routers, and so know of the same listeners and links.
 	HeardDigest   uint64 `protobuf:"fixed64,60,opt,name=heard_digest,json=heardDigest,proto3" json:"heard_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1149,13 +1156,6 @@ func (x *Status) GetIsWarmingUp() bool {
 		return x.IsWarmingUp
 	}
 	return false
-}
-
-func (x *Status) GetLoad() *Load {
-	if x != nil {
-		return x.Load
-	}
-	return nil
 }
 
 func (x *Status) GetHeardDigest() uint64 {
@@ -5166,10 +5166,11 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\adevices\x18$ \x01(\v2\x1e.holdfast.wire.v1.DeviceReportH\x00R\adevices\x125\n" +
 	"\x06blocks\x18% \x01(\v2\x1b.holdfast.wire.v1.BlockListH\x00R\x06blocksB\x06\n" +
 	"\x04bodyJ\x04\b\n" +
-	"\x10\x0e\"\xa6\b\n" +
+	"\x10\x0e\"\xd2\b\n" +
 	"\x11ControllerMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12*\n" +
+	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04load\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.holdfast.v1.ErrorH\x00R\x05error\x122\n" +
 	"\x06status\x18\x03 \x01(\v2\x18.holdfast.wire.v1.StatusH\x00R\x06status\x128\n" +
 	"\x06config\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigH\x00R\x06config\x122\n" +
@@ -5204,7 +5205,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\vcpu_percent\x18\x03 \x01(\rR\n" +
 	"cpuPercent\x12$\n" +
 	"\x0equeue_delay_ms\x18\x04 \x01(\rR\fqueueDelayMs\x12\x14\n" +
-	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xd9\x05\n" +
+	"\x05epoch\x18\x1e \x01(\x04R\x05epoch\"\xad\x05\n" +
 	"\x06Status\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x14\n" +
@@ -5223,8 +5224,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"view_index\x18  \x01(\x04R\tviewIndex\x12)\n" +
 	"\x10directory_digest\x18! \x01(\x06R\x0fdirectoryDigest\x12(\n" +
 	"\x10ticket_expiry_ms\x18\" \x01(\x03R\x0eticketExpiryMs\x12\"\n" +
-	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12*\n" +
-	"\x04load\x182 \x01(\v2\x16.holdfast.wire.v1.LoadR\x04load\x12!\n" +
+	"\ris_warming_up\x18# \x01(\bR\visWarmingUp\x12!\n" +
 	"\fheard_digest\x18< \x01(\x06R\vheardDigestJ\x04\b\n" +
 	"\x10\v\"\x99\x04\n" +
 	"\aChanges\x12)\n" +
@@ -5653,12 +5653,12 @@ var file_holdfast_wire_v1_control_proto_goTypes = []any{
 	(*RenewReply)(nil),        // 58: holdfast.wire.v1.RenewReply
 	nil,                       // 59: holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
 	(*WitnessReport)(nil),     // 60: holdfast.wire.v1.WitnessReport
-	(*v1.Error)(nil),          // 61: holdfast.v1.Error
-	(*WitnessRequest)(nil),    // 62: holdfast.wire.v1.WitnessRequest
-	(*Beacon)(nil),            // 63: holdfast.wire.v1.Beacon
-	(*DiskCounter)(nil),       // 64: holdfast.wire.v1.DiskCounter
-	(*ClusterEpoch)(nil),      // 65: holdfast.wire.v1.ClusterEpoch
-	(*Load)(nil),              // 66: holdfast.wire.v1.Load
+	(*Load)(nil),              // 61: holdfast.wire.v1.Load
+	(*v1.Error)(nil),          // 62: holdfast.v1.Error
+	(*WitnessRequest)(nil),    // 63: holdfast.wire.v1.WitnessRequest
+	(*Beacon)(nil),            // 64: holdfast.wire.v1.Beacon
+	(*DiskCounter)(nil),       // 65: holdfast.wire.v1.DiskCounter
+	(*ClusterEpoch)(nil),      // 66: holdfast.wire.v1.ClusterEpoch
 	(*CertifiedKeySet)(nil),   // 67: holdfast.wire.v1.CertifiedKeySet
 	(*Signed)(nil),            // 68: holdfast.wire.v1.Signed
 	(*Ticket)(nil),            // 69: holdfast.wire.v1.Ticket
@@ -5687,30 +5687,30 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	44, // 16: holdfast.wire.v1.RouterMessage.path:type_name -> holdfast.wire.v1.PathRequest
 	21, // 17: holdfast.wire.v1.RouterMessage.devices:type_name -> holdfast.wire.v1.DeviceReport
 	11, // 18: holdfast.wire.v1.RouterMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	61, // 19: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
-	5,  // 20: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
-	13, // 21: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
-	54, // 22: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
-	25, // 23: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
-	34, // 24: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
-	38, // 25: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
-	48, // 26: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
-	56, // 27: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
-	58, // 28: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
-	62, // 29: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
-	41, // 30: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
-	43, // 31: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
-	53, // 32: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
-	29, // 33: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
-	32, // 34: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
-	45, // 35: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
-	11, // 36: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
-	60, // 37: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
-	63, // 38: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
-	64, // 39: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
-	65, // 40: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	6,  // 41: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
-	66, // 42: holdfast.wire.v1.Status.load:type_name -> holdfast.wire.v1.Load
+	61, // 19: holdfast.wire.v1.ControllerMessage.load:type_name -> holdfast.wire.v1.Load
+	62, // 20: holdfast.wire.v1.ControllerMessage.error:type_name -> holdfast.v1.Error
+	5,  // 21: holdfast.wire.v1.ControllerMessage.status:type_name -> holdfast.wire.v1.Status
+	13, // 22: holdfast.wire.v1.ControllerMessage.config:type_name -> holdfast.wire.v1.RouterConfig
+	54, // 23: holdfast.wire.v1.ControllerMessage.revoke:type_name -> holdfast.wire.v1.Revoke
+	25, // 24: holdfast.wire.v1.ControllerMessage.login:type_name -> holdfast.wire.v1.LoginReply
+	34, // 25: holdfast.wire.v1.ControllerMessage.lookup:type_name -> holdfast.wire.v1.LookupReply
+	38, // 26: holdfast.wire.v1.ControllerMessage.dial:type_name -> holdfast.wire.v1.DialReply
+	48, // 27: holdfast.wire.v1.ControllerMessage.bind:type_name -> holdfast.wire.v1.BindReply
+	56, // 28: holdfast.wire.v1.ControllerMessage.revalidate:type_name -> holdfast.wire.v1.RevalidateReply
+	58, // 29: holdfast.wire.v1.ControllerMessage.renew:type_name -> holdfast.wire.v1.RenewReply
+	63, // 30: holdfast.wire.v1.ControllerMessage.witness:type_name -> holdfast.wire.v1.WitnessRequest
+	41, // 31: holdfast.wire.v1.ControllerMessage.tickets:type_name -> holdfast.wire.v1.TicketReply
+	43, // 32: holdfast.wire.v1.ControllerMessage.routes:type_name -> holdfast.wire.v1.RouteReply
+	53, // 33: holdfast.wire.v1.ControllerMessage.circuits:type_name -> holdfast.wire.v1.CircuitReply
+	29, // 34: holdfast.wire.v1.ControllerMessage.confirm:type_name -> holdfast.wire.v1.ConfirmReply
+	32, // 35: holdfast.wire.v1.ControllerMessage.keys:type_name -> holdfast.wire.v1.KeysReply
+	45, // 36: holdfast.wire.v1.ControllerMessage.path:type_name -> holdfast.wire.v1.PathReply
+	11, // 37: holdfast.wire.v1.ControllerMessage.blocks:type_name -> holdfast.wire.v1.BlockList
+	60, // 38: holdfast.wire.v1.Hello.witness:type_name -> holdfast.wire.v1.WitnessReport
+	64, // 39: holdfast.wire.v1.Status.beacon:type_name -> holdfast.wire.v1.Beacon
+	65, // 40: holdfast.wire.v1.Status.disk_counter:type_name -> holdfast.wire.v1.DiskCounter
+	66, // 41: holdfast.wire.v1.Status.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	6,  // 42: holdfast.wire.v1.Status.changes:type_name -> holdfast.wire.v1.Changes
 	9,  // 43: holdfast.wire.v1.Changes.presence:type_name -> holdfast.wire.v1.ServiceChange
 	10, // 44: holdfast.wire.v1.Changes.lost_routers:type_name -> holdfast.wire.v1.RouterIncarnation
 	46, // 45: holdfast.wire.v1.Changes.lost_links:type_name -> holdfast.wire.v1.Link
@@ -5725,7 +5725,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	20, // 54: holdfast.wire.v1.PresenceReport.terminators:type_name -> holdfast.wire.v1.Presence
 	22, // 55: holdfast.wire.v1.DeviceReport.devices:type_name -> holdfast.wire.v1.DeviceState
 	23, // 56: holdfast.wire.v1.LoginRequest.device:type_name -> holdfast.wire.v1.Device
-	63, // 57: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
+	64, // 57: holdfast.wire.v1.LoginRequest.beacon:type_name -> holdfast.wire.v1.Beacon
 	34, // 58: holdfast.wire.v1.LoginReply.view:type_name -> holdfast.wire.v1.LookupReply
 	67, // 59: holdfast.wire.v1.LoginReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
 	26, // 60: holdfast.wire.v1.LoginReply.confirmation:type_name -> holdfast.wire.v1.Confirmation
@@ -5733,7 +5733,7 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	23, // 62: holdfast.wire.v1.SessionCheck.device:type_name -> holdfast.wire.v1.Device
 	30, // 63: holdfast.wire.v1.ConfirmReply.sessions:type_name -> holdfast.wire.v1.SessionVerdict
 	26, // 64: holdfast.wire.v1.SessionVerdict.confirmation:type_name -> holdfast.wire.v1.Confirmation
-	61, // 65: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
+	62, // 65: holdfast.wire.v1.SessionVerdict.error:type_name -> holdfast.v1.Error
 	68, // 66: holdfast.wire.v1.KeysReply.time:type_name -> holdfast.wire.v1.Signed
 	67, // 67: holdfast.wire.v1.KeysReply.key_set:type_name -> holdfast.wire.v1.CertifiedKeySet
 	23, // 68: holdfast.wire.v1.LookupRequest.device:type_name -> holdfast.wire.v1.Device

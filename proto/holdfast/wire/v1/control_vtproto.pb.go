@@ -218,6 +218,7 @@ func (m *ControllerMessage) CloneVT() *ControllerMessage {
 	}
 	r := new(ControllerMessage)
 	r.RequestId = m.RequestId
+	r.Load = m.Load.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface {
 			CloneVT() isControllerMessage_Body
@@ -466,7 +467,6 @@ func (m *Status) CloneVT() *Status {
 	r.DirectoryDigest = m.DirectoryDigest
 	r.TicketExpiryMs = m.TicketExpiryMs
 	r.IsWarmingUp = m.IsWarmingUp
-	r.Load = m.Load.CloneVT()
 	r.HeardDigest = m.HeardDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2482,6 +2482,9 @@ func (this *ControllerMessage) EqualVT(that *ControllerMessage) bool {
 	if this.RequestId != that.RequestId {
 		return false
 	}
+	if !this.Load.EqualVT(that.Load) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3063,9 +3066,6 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsWarmingUp != that.IsWarmingUp {
-		return false
-	}
-	if !this.Load.EqualVT(that.Load) {
 		return false
 	}
 	if this.HeardDigest != that.HeardDigest {
@@ -5753,6 +5753,18 @@ func (m *ControllerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Load != nil {
+		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
 		i--
@@ -6388,18 +6400,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe1
-	}
-	if m.Load != nil {
-		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x92
 	}
 	if m.IsWarmingUp {
 		i--
@@ -10669,6 +10669,10 @@ func (m *ControllerMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.Load != nil {
+		l = m.Load.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11045,10 +11049,6 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsWarmingUp {
 		n += 3
-	}
-	if m.Load != nil {
-		l = m.Load.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HeardDigest != 0 {
 		n += 10
@@ -14224,6 +14224,42 @@ func (m *ControllerMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Body = &ControllerMessage_Blocks{Blocks: v}
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Load == nil {
+				m.Load = &Load{}
+			}
+			if err := m.Load.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15016,42 +15052,6 @@ func (m *Status) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsWarmingUp = bool(v != 0)
-		case 50:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Load == nil {
-				m.Load = &Load{}
-			}
-			if err := m.Load.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeardDigest", wireType)

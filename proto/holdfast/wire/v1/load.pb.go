@@ -33,7 +33,9 @@ type Load struct {
 	// Describes the node for error messages.
 	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// Toward a device: the listener whose host or routes are overloaded, or 0 for the device's router.
-	Binding       uint64 `protobuf:"fixed64,4,opt,name=binding,proto3" json:"binding,omitempty"`
+	Binding uint64 `protobuf:"fixed64,4,opt,name=binding,proto3" json:"binding,omitempty"`
+	// With binding: the listener's host, whose other listeners share the level, or 0 if a router hosts it.
+	HostId        uint32 `protobuf:"varint,5,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,17 +98,25 @@ func (x *Load) GetBinding() uint64 {
 	return 0
 }
 
+func (x *Load) GetHostId() uint32 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
 var File_holdfast_wire_v1_load_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_load_proto_rawDesc = "" +
 	"\n" +
-	"\x1bholdfast/wire/v1/load.proto\x12\x10holdfast.wire.v1\"p\n" +
+	"\x1bholdfast/wire/v1/load.proto\x12\x10holdfast.wire.v1\"\x89\x01\n" +
 	"\x04Load\x12\x19\n" +
 	"\bdelay_us\x18\x01 \x01(\rR\adelayUs\x12\x1f\n" +
 	"\vinterval_us\x18\x02 \x01(\rR\n" +
 	"intervalUs\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x18\n" +
-	"\abinding\x18\x04 \x01(\x06R\abindingBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\abinding\x18\x04 \x01(\x06R\abinding\x12\x17\n" +
+	"\ahost_id\x18\x05 \x01(\rR\x06hostIdBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_load_proto_rawDescOnce sync.Once

@@ -29,6 +29,7 @@ func (m *Load) CloneVT() *Load {
 	r.IntervalUs = m.IntervalUs
 	r.Node = m.Node
 	r.Binding = m.Binding
+	r.HostId = m.HostId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -56,6 +57,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.Binding != that.Binding {
+		return false
+	}
+	if this.HostId != that.HostId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -97,6 +101,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HostId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Binding != 0 {
 		i -= 8
@@ -142,6 +151,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.Binding != 0 {
 		n += 9
+	}
+	if m.HostId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -264,6 +276,25 @@ func (m *Load) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Binding = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostId", wireType)
+			}
+			m.HostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
