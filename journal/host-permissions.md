@@ -47,4 +47,4 @@ It fits in the padding of `Conn`.
 The index of the loss is not replicated, like the rest of the revocation history, so a controller that loads a snapshot lacks it. It makes up for that by comparing each token that it verifies with the identity.
 Only an egress presents no token. Signing for every identity after each such start would have covered that too, for 300,000 signatures.
 
-Measured with real processes and one connect a second: only the connect right after the write reached the removed port, or presented the attribute.
+Measured with real processes and one connect a second: at most the connect right after the write reached the removed port, or presented the attribute.

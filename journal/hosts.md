@@ -72,7 +72,8 @@ Half of the connects took 5 s, for ever, because a subnet has no health check.
 | The client remembers slow hosts | Every client pays 5 s again. |
 | **After two timeouts, reject at 250 ms with a retry delay, and go on connecting** (kept) | The client moves to the other host, or comes back if there is none. A late success ends the state, at the price of one connection that the server sees reset. |
 
-With two hosts, one behind a rule that drops its packets, 40 connects to different addresses took 15.2 s: two took 5 s, and none failed.
+With two hosts, one behind a rule that drops its packets, 40 connects to different addresses took 90.2 s with v0.3.0, 18 of them 5 s each. Now they take 15.2 s, with two such.
+None failed. That is one run of each.
 
 ## UDP
 
