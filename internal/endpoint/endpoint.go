@@ -70,6 +70,8 @@ type Endpoint struct {
 	usage usage
 	// scheduler admits handshakes and new streams. It is nil until the first listener.
 	scheduler *overload.Scheduler
+	// firstBinding is that listener's. It names the process in a Load.
+	firstBinding ids.Binding
 	// attributeLosses corrects the attributes of tokens. attributeTimer applies new entries to open streams.
 	attributeLosses map[ids.Identity]attributeLoss
 	attributeTimer  clock.Timer

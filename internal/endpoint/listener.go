@@ -114,7 +114,7 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 		scheduler := overload.NewScheduler(overload.Config{
 			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, AfterInput: e.config.AfterInput,
 		})
-		e.scheduler = &scheduler
+		e.scheduler, e.firstBinding = &scheduler, listener.binding
 	}
 	e.listeners[listener.binding] = listener
 	return listener, nil
@@ -233,7 +233,7 @@ func (l *Listener) queueStream(now clock.Instant, open protocol.Header, host *ho
 func (l *Listener) sendLoad(now clock.Instant, open *protocol.Header) {
 	if load := l.endpoint.scheduler.TakeNotice(now, open); load != nil {
 		load = load.CloneVT()
-		load.Binding = uint64(l.binding)
+		load.Binding, load.Process = uint64(l.binding), uint64(l.endpoint.firstBinding)
 		l.answerMessage(open, protocol.FlagUrgent, &wirev1.CircuitMessage{Body: &wirev1.CircuitMessage_Load{Load: load}})
 	}
 }

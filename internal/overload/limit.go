@@ -14,6 +14,8 @@ import (
 const (
 	// Lifetime is how long a Load holds after its arrival.
 	Lifetime = 1500 * time.Millisecond
+	// SourceTimeout is how long a dial waits for a level before it fails with OVERLOADED.
+	SourceTimeout = 750 * time.Millisecond
 	// BurstDuration is the unused time that a source may make up for at once.
 	BurstDuration = 100 * time.Millisecond
 	// MaxDelay bounds how long a peer's Load postpones a repeated request.

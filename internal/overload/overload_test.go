@@ -22,6 +22,8 @@ type model struct {
 	busyUntil clock.Instant
 	// servedCount counts the tasks that started within a second, and heldCount those that were not sent.
 	servedCount, heldCount int
+	// isRelayed makes each task come from a new source, which learns the level from limits[0].
+	isRelayed bool
 }
 
 const (
@@ -48,13 +50,19 @@ func (m *model) runOnServer(cost time.Duration, run func(clock.Instant)) {
 }
 
 func (m *model) send(source int) {
-	limit, sentAt := &m.limits[source], m.now
-	if limit.NextAllowedAt(m.now) > m.now {
+	limit := &m.limits[source]
+	key, own, timeout := uint64(source), limit, time.Duration(0)
+	if m.isRelayed {
+		key, own, timeout = m.random.Uint64(), new(Limit), SourceTimeout
+		own.Update(m.now, limit.Load(m.now), m.random)
+	}
+	sentAt := own.NextAllowedAt(m.now)
+	if sentAt > m.now.Add(timeout) {
 		m.heldCount++
 		return
 	}
-	limit.Take(m.now)
-	task := Task{Key: uint64(source), Timeout: RefusalTimeout, Run: func(now clock.Instant, refusal error) {
+	own.Take(m.now)
+	task := Task{Key: key, Timeout: RefusalTimeout, Run: func(now clock.Instant, refusal error) {
 		cost := inputCost
 		if refusal == nil && now.Sub(sentAt) < time.Second {
 			m.servedCount++
@@ -64,7 +72,7 @@ func (m *model) send(source int) {
 		}
 		m.busyUntil = max(m.busyUntil, now).Add(cost)
 	}}
-	m.schedule(m.now.Add(oneWayDelay), func(clock.Instant) {
+	m.schedule(sentAt.Add(oneWayDelay), func(clock.Instant) {
 		m.runOnServer(inputCost, func(now clock.Instant) {
 			if load := m.scheduler.TakeLoad(now); load != nil {
 				m.schedule(now.Add(oneWayDelay), func(now clock.Instant) { limit.Update(now, load, m.random) })
@@ -115,6 +123,20 @@ func TestLevelHoldsTheGoodputOfAnyPopulation(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Each source sends once. Its ingress knows the level, and the source waits for its phase.
+func TestLevelHoldsBackSourcesThatNeverReturn(t *testing.T) {
+	m := newModel(1)
+	m.isRelayed = true
+	m.offer(10, time.Second)
+	if m.offer(10, 4*time.Second); float64(m.servedCount) < 0.85*4*taskCapacity {
+		t.Errorf("served_count=%d, expected about %.0f", m.servedCount, 4*taskCapacity)
+	}
+	m.offer(0.5, 2500*time.Millisecond)
+	if m.offer(0.5, time.Second); m.heldCount > 0 {
+		t.Errorf("held_count=%d after the overload, expected 0", m.heldCount)
 	}
 }
 

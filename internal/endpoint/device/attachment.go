@@ -94,7 +94,7 @@ type Attachment struct {
 
 	// load is the router's level, and listenerLoads holds those of the listeners behind it.
 	load          overload.Limit
-	listenerLoads map[ids.Binding]*overload.Limit
+	listenerLoads map[ids.Binding]*listenerLoad
 	// saturatedAt is when load first deferred a dial, or 0 if one has since met no level. A deferral from spillAt on makes the device leave.
 	saturatedAt, spillAt clock.Instant
 

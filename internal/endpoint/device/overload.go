@@ -13,9 +13,6 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// overloadTimeout is how long a dial waits for an overloaded node before it fails with OVERLOADED.
-const overloadTimeout = 750 * time.Millisecond
-
 // deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener.
 // The newest goes first, so that under a lasting overload the admitted dials are fast.
 type deferredDials struct {
@@ -29,18 +26,38 @@ type deferredDials struct {
 	limitedAt, releasedAt clock.Instant
 }
 
+// listenerLoad is the level of the listeners of one host's process, or of one listener if process is 0.
+type listenerLoad struct {
+	overload.Limit
+	hostID  uint32
+	process uint64
+}
+
+// getOrCreateListenerLoad returns the level that load updates.
+func (a *Attachment) getOrCreateListenerLoad(now clock.Instant, load *wirev1.Load) *listenerLoad {
+	binding := ids.Binding(load.Binding)
+	if known := a.listenerLoads[binding]; known != nil && known.process == load.Process {
+		return known
+	}
+	maps.DeleteFunc(a.listenerLoads, func(_ ids.Binding, other *listenerLoad) bool { return !other.IsActive(now) })
+	selected := &listenerLoad{hostID: load.HostId, process: load.Process}
+	for _, other := range a.listenerLoads {
+		if load.Process != 0 && other.hostID == load.HostId && other.process == load.Process {
+			selected = other
+		}
+	}
+	if a.listenerLoads == nil {
+		a.listenerLoads = map[ids.Binding]*listenerLoad{}
+	}
+	a.listenerLoads[binding] = selected
+	return selected
+}
+
 // handleLoad records the level of a's router, or of a listener.
 func (a *Attachment) handleLoad(now clock.Instant, load *wirev1.Load) {
 	limit := &a.load
-	if binding := ids.Binding(load.GetBinding()); binding != 0 {
-		if limit = a.listenerLoads[binding]; limit == nil {
-			maps.DeleteFunc(a.listenerLoads, func(_ ids.Binding, other *overload.Limit) bool { return !other.IsActive(now) })
-			if a.listenerLoads == nil {
-				a.listenerLoads = map[ids.Binding]*overload.Limit{}
-			}
-			limit = new(overload.Limit)
-			a.listenerLoads[binding] = limit
-		}
+	if load.GetBinding() != 0 {
+		limit = &a.getOrCreateListenerLoad(now, load).Limit
 	}
 	limit.Update(now, load, a.machine.config.Random)
 	a.applyLoad(now)
@@ -53,8 +70,8 @@ func (a *Attachment) handleLoad(now clock.Instant, load *wirev1.Load) {
 
 // findListenerLoad returns a Limit that admits all for a listener that has none.
 func (a *Attachment) findListenerLoad(binding ids.Binding) *overload.Limit {
-	if limit := a.listenerLoads[binding]; limit != nil {
-		return limit
+	if known := a.listenerLoads[binding]; known != nil {
+		return &known.Limit
 	}
 	return new(overload.Limit)
 }
@@ -124,10 +141,10 @@ func (d *dial) postpone(now, allowedAt clock.Instant) {
 
 // findDeadline lets the dials of one burst wait for as long as the burst is being served. It adds no load meanwhile.
 func (q *deferredDials) findDeadline(d *dial) clock.Instant {
-	if isBurst := q.lastAt.Sub(q.firstAt) < overloadTimeout; isBurst {
-		return max(d.deferredAt, q.acceptedAt).Add(overloadTimeout)
+	if isBurst := q.lastAt.Sub(q.firstAt) < overload.SourceTimeout; isBurst {
+		return max(d.deferredAt, q.acceptedAt).Add(overload.SourceTimeout)
 	}
-	return d.deferredAt.Add(overloadTimeout)
+	return d.deferredAt.Add(overload.SourceTimeout)
 }
 
 // releaseDials opens the dials that are admitted now, and then fails those that have waited too long.
@@ -135,7 +152,7 @@ func (t *target) releaseDials(now clock.Instant) {
 	m, deferred := t.machine, &t.deferred
 	for lastIndex := len(deferred.dials) - 1; lastIndex >= 0 && !deferred.timer.IsScheduled(); lastIndex = len(deferred.dials) - 1 {
 		// The backlog of all sources would overload the node again if it left at once when the level falls.
-		spacing := min(deferred.interval, overloadTimeout) >> (1 + now.Sub(deferred.limitedAt)/overload.BurstDuration)
+		spacing := min(deferred.interval, overload.SourceTimeout) >> (1 + now.Sub(deferred.limitedAt)/overload.BurstDuration)
 		if releaseAt := deferred.releasedAt.Add(spacing); now < releaseAt {
 			m.config.Timers.Schedule(&deferred.timer, releaseAt)
 			break

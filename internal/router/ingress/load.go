@@ -16,6 +16,8 @@ type listenerLoad struct {
 	// host is the listener's own level, and routes holds that of the strictest router on each route.
 	host   overload.Limit
 	routes [2]overload.Limit
+	// process is from the host's Load.
+	process uint64
 	// updatedAt is when the last Load arrived, and sentAt when each connection was last told.
 	updatedAt clock.Instant
 	sentAt    map[*Client]clock.Instant
@@ -29,6 +31,7 @@ func (t *Ingress) handleLoad(now clock.Instant, target *listener, path protocol.
 	target.load.updatedAt = now
 	if load.GetBinding() != 0 && target.hasEgress(path) {
 		target.load.host.Update(now, load, t.Random)
+		target.load.process = load.Process
 		return
 	}
 	for index := range target.load.routes {
@@ -69,6 +72,9 @@ func (l *listener) computeLoad(now clock.Instant) *wirev1.Load {
 	if host := l.load.host.Load(now); host.IntervalUs >= combined.IntervalUs {
 		host.DelayUs += combined.DelayUs
 		combined = host
+		if l.host != 0 {
+			combined.HostId, combined.Process = uint32(l.host), l.load.process
+		}
 	}
 	combined.Binding = uint64(l.binding)
 	return combined

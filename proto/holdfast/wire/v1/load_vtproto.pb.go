@@ -30,6 +30,7 @@ func (m *Load) CloneVT() *Load {
 	r.Node = m.Node
 	r.Binding = m.Binding
 	r.HostId = m.HostId
+	r.Process = m.Process
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -60,6 +61,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.HostId != that.HostId {
+		return false
+	}
+	if this.Process != that.Process {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -101,6 +105,12 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Process != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Process))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.HostId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
@@ -154,6 +164,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.HostId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
+	}
+	if m.Process != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -295,6 +308,16 @@ func (m *Load) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Process", wireType)
+			}
+			m.Process = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Process = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
