@@ -172,6 +172,14 @@ test("a fault shows whom it affects", async () => {
   await fixture.captureScreenshots("router");
 });
 
+test("a helpdesk blocks without quorum, and cannot unblock", async () => {
+  await fixture.openPage({ identity: "visitor" });
+  await page.getByRole("button", { name: "Block" }).click();
+  await waitForText("#page", /it is blocked[^]*Blocked visitor at c4, c5\. The block is committed when quorum returns/);
+  await page.getByRole("button", { name: "Unblock" }).click();
+  await waitForText(".actions", /not confirmed \(NO_QUORUM\)/);
+});
+
 test("the console follows a recovery to new controllers", async () => {
   await showOverview();
   const survivor = cluster.nodes.find(({ name }) => name === "c4");

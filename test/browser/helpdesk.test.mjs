@@ -160,7 +160,7 @@ test("events of an earlier release, older than an hour, are found", async () => 
   cluster.startNodes(["c1"]);
   // That cluster's identity does not exist in this one.
   await openPage({ identity: "scanner", period: "all" });
-  await waitForText("#page", /No identity has this name[^]*Connections[^]*Closed/);
+  await waitForText("#page", /No identity has this name[^]*Connections[^]*CIRCUIT_LOST/);
   await fixture.captureScreenshots("old-events");
   await page.selectOption("[name=period]", "hour");
   await page.getByRole("button", { name: "Show" }).click();

@@ -38,7 +38,7 @@ func (c *Client) Explain(ctx context.Context, identity, service string) (*apiv1.
 func (c *Client) PredictLoss(ctx context.Context, regions, routers []string) (*apiv1.PredictLossResponse, error) {
 	request := &apiv1.PredictLossRequest{Regions: regions, Routers: routers, MinIndex: c.Index()}
 	countQuorums := func(response *apiv1.PredictLossResponse) int {
-		return len(slices.DeleteFunc(slices.Clone(response.Items), func(item *apiv1.LossPrediction) bool { return !item.KeepsQuorum }))
+		return countMatches(response.Items, (*apiv1.LossPrediction).GetKeepsQuorum)
 	}
 	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.PredictLossResponse, error) {
 		return e.runtime.PredictLoss(ctx, request)
@@ -92,21 +92,12 @@ func compareExplanations(a, b *apiv1.ExplainResponse) int {
 		// Only a controller that refused the login knows of it.
 		hasCause("login_refused"),
 		recency,
-		cmp.Compare(countPassedSteps(a), countPassedSteps(b)),
+		countMatches(a.GetSteps(), (*apiv1.ExplainStep).GetPassed)-countMatches(b.GetSteps(), (*apiv1.ExplainStep).GetPassed),
 		hasCause("host_down"),
 		cmp.Compare(len(b.GetUnreachableServices()), len(a.GetUnreachableServices())),
 		// Only a controller that denied a dial knows of it.
 		cmp.Compare(len(a.GetDeniedServices()), len(b.GetDeniedServices())),
 	)
-}
-
-func countPassedSteps(response *apiv1.ExplainResponse) (count int) {
-	for _, step := range response.GetSteps() {
-		if step.Passed {
-			count++
-		}
-	}
-	return count
 }
 
 // ListDevices reads page after page up to request.Limit, or all if that is 0. For each

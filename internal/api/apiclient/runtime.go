@@ -16,27 +16,38 @@ func (c *Client) addMinIndex(request *apiv1.ListRuntimeRequest) *apiv1.ListRunti
 	return request
 }
 
-// ListRouters returns the routers with one controller's view of their presence.
+// countMatches counts the items for which isMatch holds.
+func countMatches[Item proto.Message](items []Item, isMatch func(Item) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return !isMatch(item) }))
+}
+
+// ListRouters returns the view of the reachable controller that knows the most routers to be online.
 func (c *Client) ListRouters(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListRoutersResponse, error) {
 	request = c.addMinIndex(request)
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListRoutersResponse, error) {
 		return e.runtime.ListRouters(ctx, request)
+	}, func(a, b *apiv1.ListRoutersResponse) int {
+		return countMatches(a.Routers, (*apiv1.RouterStatus).GetOnline) - countMatches(b.Routers, (*apiv1.RouterStatus).GetOnline)
 	})
 }
 
-// ListTerminators returns committed and provisional terminators.
+// ListTerminators returns committed and provisional terminators. It selects a controller as ListRouters does.
 func (c *Client) ListTerminators(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListTerminatorsResponse, error) {
 	request = c.addMinIndex(request)
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListTerminatorsResponse, error) {
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListTerminatorsResponse, error) {
 		return e.runtime.ListTerminators(ctx, request)
+	}, func(a, b *apiv1.ListTerminatorsResponse) int {
+		return countMatches(a.Terminators, (*apiv1.TerminatorStatus).GetOnline) - countMatches(b.Terminators, (*apiv1.TerminatorStatus).GetOnline)
 	})
 }
 
-// ListLinks returns one controller's view of the links.
+// ListLinks selects a controller as ListRouters does.
 func (c *Client) ListLinks(ctx context.Context, request *apiv1.ListRuntimeRequest) (*apiv1.ListLinksResponse, error) {
 	request = c.addMinIndex(request)
-	return callIndexed(ctx, c, readPolicy, func(ctx context.Context, e *endpoint) (*apiv1.ListLinksResponse, error) {
+	return callBestInformed(ctx, c, func(ctx context.Context, e *endpoint) (*apiv1.ListLinksResponse, error) {
 		return e.runtime.ListLinks(ctx, request)
+	}, func(a, b *apiv1.ListLinksResponse) int {
+		return countMatches(a.Links, (*apiv1.LinkStatus).GetUp) - countMatches(b.Links, (*apiv1.LinkStatus).GetUp)
 	})
 }
 

@@ -106,7 +106,7 @@ func (s *Server) ListCallers(ctx context.Context, request *apiv1.ListCallersRequ
 		Controllers: searched.Controllers, UnreachedControllers: searched.UnreachedControllers, Gaps: searched.Gaps, CallerCount: uint32(len(newest)),
 	}
 	if isIncomplete {
-		response.Gaps = append(response.Gaps, "events of this period were lost: `holdfast audit --type dropped --no-follow` says why")
+		response.Gaps = append(response.Gaps, "events of this period may be missing: `holdfast audit --type dropped --no-follow` says why")
 	}
 	limit := min(cmp.Or(request.Limit, apicodec.DefaultCallerLimit), apicodec.MaxCallerLimit, response.CallerCount)
 	for _, name := range slices.Sorted(maps.Keys(newest))[:limit] {

@@ -50,14 +50,18 @@ function formatBytes(count) {
 
 const formatElapsed = (durationMs) => (durationMs < 1000 ? `${durationMs} ms` : durationMs < 60000 ? `${(durationMs / 1000).toFixed(1)} s` : `${formatDuration(durationMs)} min`);
 
-// listGaps says which records of the period a response lacks.
+const createGap = (gap) => createElement("p", "gap", createProse(`${gap}.`));
+
+// listGaps says which records of the period a response lacks. No filter hides an event of type dropped, so those may concern other subjects.
 function listGaps({ events, gaps, unreachedControllers }, error) {
+  const losses = events.filter(({ type }) => type === "dropped").map(({ timeMs, router, count, detail }) =>
+    createGap(`${formatTime(timeMs)}${router && `, router ${router}`}: ${detail}${Number(count) > 0 ? ` (${formatCount(count)} events)` : ""}`));
   return [
-    error && `this list is out of date (${error.code})`,
-    unreachedControllers.length > 0 && `the records of ${unreachedControllers.join(", ")} are missing, because this console does not reach them`,
-    ...gaps,
-    ...events.filter(({ type }) => type === "dropped").map(({ timeMs, count, detail }) => `${formatCount(count)} events were lost before ${formatTime(timeMs)}: ${detail}`),
-  ].filter(Boolean).map((gap) => createElement("p", "gap", createProse(`${gap}.`)));
+    error && createGap(`this list is out of date (${error.code})`),
+    unreachedControllers.length > 0 && createGap(`the records of ${unreachedControllers.join(", ")} are missing, because this console does not reach them`),
+    gaps.map(createGap),
+    losses.length > 0 && createElement("details", "gap", createElement("summary", "", "Other events of this time may be missing"), losses),
+  ];
 }
 
 // createEventPanel takes a result of pollRoute. It omits the column named by kind, which would repeat the page's name.
