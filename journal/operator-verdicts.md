@@ -40,8 +40,9 @@ to be sorted, which were in ID order, and so let the retirement through. `TestCA
 **An incompatible router is refused before it sends its certificate,** so the controller cannot name it. Its IP address does not identify it behind NAT. Completing every handshake
 would hide the cause from the router's own log. The controller therefore completes every second one. A newer router aborts by itself, and gets only a warning with its address.
 
-**A dial that fails at the device reaches nobody,** since a device no longer polls for an unreachable host. It now resolves once past the cache when such a dial
-fails, at most once a minute for a service, and the controller logs its own answer. A new report message would have needed a queue at the ingress.
+**A dial that fails at the device reaches nobody,** since a device no longer polls for an unreachable host. When such a dial fails it now resolves past the cache with `has_failed`,
+at most once a minute for a service, and the controller logs that. Logging only the controller's own refusal was tried first, and logged nothing: a controller that cannot
+vouch for a listener which the ingress holds refuses nothing. A new report message would have needed a queue at the ingress.
 
 ## HTTP proxies
 

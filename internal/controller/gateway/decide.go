@@ -100,6 +100,9 @@ func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest)
 	if err := cmp.Or(checkBatchLength("held", len(dial.Held), maxHeldCount), err); err != nil {
 		return nil, err
 	}
+	if dial.HasFailed {
+		g.auditDecision(state, operationDial, dial.Device, c.peer.Name, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
+	}
 	batch := g.network.NewTicketBatch(state, g.authority, c.id)
 	offer, err := batch.BuildOffer(service, ids.Binding(dial.Binding))
 	if err != nil {

@@ -207,6 +207,9 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 	c := r.conn
 	if state != nil {
 		err = state.AddIndex(err)
+		if id := ids.Service(r.message.GetDial().GetServiceId()); id != 0 && err != nil {
+			r.service = state.Snapshot.FormatServiceName(id)
+		}
 		c.gateway.auditDecision(state, r.operation, r.device, c.peer.Name, r.service, err)
 	}
 	if err == nil {

@@ -121,6 +121,7 @@ func (d *dial) cancel(now clock.Instant, cause error) {
 		return
 	}
 	t.removeWaiting(func(other *dial) bool { return other == d })
+	t.reportUnreachable(now)
 	d.finish(nil, d.cancelCause)
 }
 

@@ -34,6 +34,8 @@ type target struct {
 	useCount int
 	// resolvedAt is when the last resolve was sent.
 	resolvedAt clock.Instant
+	// nextReportAt is the earliest time of the next reportUnreachable.
+	nextReportAt clock.Instant
 	// grant is valid with the token that grantSerial numbers.
 	grant       []byte
 	grantSerial uint32

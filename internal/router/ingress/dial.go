@@ -14,6 +14,8 @@ type dialKey struct {
 	name    string
 	service ids.Service
 	binding ids.Binding
+	// hasFailed is Resolve.has_failed.
+	hasFailed bool
 }
 
 // dial is one miss of the cache. Each waiter gets its answer, which may be an error.
@@ -51,7 +53,7 @@ func (t *Ingress) sendDial(requestedAt clock.Instant, client *Client, started *d
 	}
 	request := &wirev1.DialRequest{
 		Device: client.device, Token: started.token, Service: key.name, ServiceId: uint32(key.service), Binding: uint64(key.binding),
-		MinIndex: max(client.session.minIndex, client.session.index), Held: appendHeld(nil, cached),
+		MinIndex: max(client.session.minIndex, client.session.index), Held: appendHeld(nil, cached), HasFailed: key.hasFailed,
 	}
 	t.pool.Call(requestedAt, controllers.Call{
 		Need: controllers.NeedDial, MinIndex: request.MinIndex, Device: client.device, Opinions: &started.asked,

@@ -68,7 +68,7 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 			return
 		}
 	}
-	t.dialController(now, client, dialKey{name: request.Service, binding: binding}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
+	t.dialController(now, client, dialKey{name: request.Service, binding: binding, hasFailed: request.HasFailed}, func(now clock.Instant, answer *wirev1.ControllerMessage) {
 		granted := t.tickets.byID.Get(ids.Service(answer.GetDial().GetTicket().GetServiceId()))
 		known := t.findUsableTicket(client, t.tickets.byName[request.Service])
 		isAnswered := granted != nil || apierror.Code(answer.GetError().GetCode()) == apierror.NoTerminator

@@ -41,6 +41,8 @@ type controller struct {
 	gateway *gateway.Gateway
 	// accepted holds the connections that gateway serves.
 	accepted []*gateway.Connection
+	// failedDials holds the audit events of dials that found no host.
+	failedDials []gateway.AuditEvent
 }
 
 func (w *world) addController(id int) {

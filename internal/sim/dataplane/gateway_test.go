@@ -32,6 +32,7 @@ func (c *controller) startGateway(now clock.Instant) {
 	c.gateway = gateway.New(gateway.Options{
 		Credentials: c.credentials, Store: c.store, Lease: c.lease, Witness: c, Blocks: c, Logger: c.newLogger(),
 		Incarnation: ids.Incarnation(c.random.Uint64() | 1), ReadClock: c.readProcessClock,
+		Audit: c.recordFailedDial,
 	})
 	c.accepted = nil
 	c.accept = c.acceptRouter

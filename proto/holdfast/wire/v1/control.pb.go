@@ -3538,7 +3538,9 @@ type DialRequest struct {
 	// A controller behind this index answers STALE_REPLICA in place of a denial.
 	MinIndex uint64 `protobuf:"varint,11,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// The terminators of the service that the ingress holds.
-	Held          []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
+	Held []*HeldTerminator `protobuf:"bytes,60,rep,name=held,proto3" json:"held,omitempty"`
+	// As in Resolve.
+	HasFailed     bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3620,6 +3622,13 @@ func (x *DialRequest) GetHeld() []*HeldTerminator {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *DialRequest) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
 }
 
 // DialReply has a ticket with a reachable listener, or leaves one that the ingress holds. Otherwise the answer is NO_TERMINATOR or NO_PATH.
@@ -5435,7 +5444,7 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"attributes\x18\x02 \x03(\tR\n" +
 	"attributes\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\x8d\x02\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xac\x02\n" +
 	"\vDialRequest\x120\n" +
 	"\x06device\x18\x01 \x01(\v2\x18.holdfast.wire.v1.DeviceR\x06device\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -5444,7 +5453,9 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"service_id\x18\x04 \x01(\rR\tserviceId\x12\x18\n" +
 	"\abinding\x18\a \x01(\x06R\abinding\x12\x1b\n" +
 	"\tmin_index\x18\v \x01(\x04R\bminIndex\x124\n" +
-	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04heldJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xa0\x02\n" +
+	"\x04held\x18< \x03(\v2 .holdfast.wire.v1.HeldTerminatorR\x04held\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18F \x01(\bR\thasFailedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\b\x10\v\"\xa0\x02\n" +
 	"\tDialReply\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12B\n" +
 	"\fconfirmation\x18\x03 \x01(\v2\x1e.holdfast.wire.v1.ConfirmationR\fconfirmation\x120\n" +

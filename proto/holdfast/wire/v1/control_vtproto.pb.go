@@ -1366,6 +1366,7 @@ func (m *DialRequest) CloneVT() *DialRequest {
 	r.ServiceId = m.ServiceId
 	r.Binding = m.Binding
 	r.MinIndex = m.MinIndex
+	r.HasFailed = m.HasFailed
 	if rhs := m.Held; rhs != nil {
 		tmpContainer := make([]*HeldTerminator, len(rhs))
 		for k, v := range rhs {
@@ -4353,6 +4354,9 @@ func (this *DialRequest) EqualVT(that *DialRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.HasFailed != that.HasFailed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -8814,6 +8818,18 @@ func (m *DialRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFailed {
+		i--
+		if m.HasFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Held) > 0 {
 		for iNdEx := len(m.Held) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Held[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -11974,6 +11990,9 @@ func (m *DialRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasFailed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21231,6 +21250,26 @@ func (m *DialRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -813,7 +813,9 @@ type Resolve struct {
 	// Skips the cache while a controller answers: the device needs a grant, or can use none of the cached listeners.
 	SkipCache bool `protobuf:"varint,3,opt,name=skip_cache,json=skipCache,proto3" json:"skip_cache,omitempty"`
 	// The greatest log index that the device knows.
-	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MinIndex uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// A dial has failed because no listener was reachable. With skip_cache, a controller logs that.
+	HasFailed     bool `protobuf:"varint,70,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +876,13 @@ func (x *Resolve) GetMinIndex() uint64 {
 		return x.MinIndex
 	}
 	return 0
+}
+
+func (x *Resolve) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
 }
 
 type Offer struct {
@@ -1522,13 +1531,15 @@ const file_holdfast_wire_v1_edge_proto_rawDesc = "" +
 	"\vis_isolated\x18\x06 \x01(\bR\n" +
 	"isIsolated\"\x1f\n" +
 	"\aPresent\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"y\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x98\x01\n" +
 	"\aResolve\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\abinding\x18\x02 \x01(\x06R\abinding\x12\x1d\n" +
 	"\n" +
 	"skip_cache\x18\x03 \x01(\bR\tskipCache\x12\x1b\n" +
-	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"\xd7\x01\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18F \x01(\bR\thasFailed\"\xd7\x01\n" +
 	"\x05Offer\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\rR\tserviceId\x12?\n" +

@@ -386,6 +386,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r.Binding = m.Binding
 	r.SkipCache = m.SkipCache
 	r.MinIndex = m.MinIndex
+	r.HasFailed = m.HasFailed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1473,6 +1474,9 @@ func (this *Resolve) EqualVT(that *Resolve) bool {
 		return false
 	}
 	if this.MinIndex != that.MinIndex {
+		return false
+	}
+	if this.HasFailed != that.HasFailed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2752,6 +2756,18 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFailed {
+		i--
+		if m.HasFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MinIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinIndex))
 		i--
@@ -3853,6 +3869,9 @@ func (m *Resolve) SizeVT() (n int) {
 	}
 	if m.MinIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinIndex))
+	}
+	if m.HasFailed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5908,6 +5927,26 @@ func (m *Resolve) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
