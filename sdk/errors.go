@@ -37,7 +37,7 @@ var (
 	ErrNoPath error = apierror.NoPath
 	// ErrRejected means that the host refused the connection.
 	ErrRejected error = apierror.Rejected
-	// ErrOverloaded means that a router or controller shed the request.
+	// ErrOverloaded means that a router, host or controller shed the request.
 	ErrOverloaded error = apierror.Overloaded
 	// ErrUnavailable means that no router or no controller answered.
 	ErrUnavailable error = apierror.Unavailable

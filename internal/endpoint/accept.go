@@ -6,7 +6,7 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/fairqueue"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
@@ -19,63 +19,31 @@ type AcceptQueue struct {
 	// isManual leaves Confirm or Reject to the caller of Accept.
 	isManual bool
 	changed  *sync.Cond
-	// backlogs holds each identity that has a queued stream, and turns holds them in the order of their next Accept.
-	backlogs map[ids.Identity]*backlog
-	turns    fifo.Queue[*backlog]
-	// connCount is the sum over backlogs.
-	connCount int
+	conns    fairqueue.Queue[ids.Identity, *Conn]
 	// closeCause is nil until Close.
 	closeCause error
 }
 
-type backlog struct {
-	identity ids.Identity
-	conns    fifo.Queue[*Conn]
-}
-
 // NewAcceptQueue returns an empty queue. Unless isManual is set, it confirms each stream as it arrives.
 func NewAcceptQueue(driver *Driver, isManual bool) *AcceptQueue {
-	return &AcceptQueue{driver: driver, isManual: isManual, changed: sync.NewCond(driver), backlogs: map[ids.Identity]*backlog{}}
+	return &AcceptQueue{driver: driver, isManual: isManual, changed: sync.NewCond(driver), conns: fairqueue.Queue[ids.Identity, *Conn]{MaxSize: maxAcceptBacklog}}
 }
 
 // Offer implements ListenerConfig.Accept.
 func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
 	caller := incoming.Caller()
-	own := q.backlogs[caller.Identity]
-	if own == nil {
-		own = &backlog{identity: caller.Identity}
-	}
 	switch {
 	case q.closeCause != nil:
 		incoming.Fail(now, apierror.New(apierror.Rejected, "the listener is closed"))
-	case !isWithinShare(own.conns.Len(), maxAcceptBacklog, q.connCount, maxAcceptBacklog):
+	case !q.conns.Push(now, caller.Identity, NewConn(q.driver, incoming), 1):
 		incoming.Fail(now, apierror.New(apierror.Overloaded, "the listener's backlog is full for identity=%q: count=%d total_count=%d limit=%d",
-			caller.Name(), own.conns.Len(), q.connCount, maxAcceptBacklog))
+			caller.Name(), q.conns.KeySize(caller.Identity), q.conns.Len(), maxAcceptBacklog))
 	default:
 		if !q.isManual {
 			incoming.confirm(now)
 		}
-		if own.conns.IsEmpty() {
-			q.backlogs[own.identity] = own
-			q.turns.Push(own)
-		}
-		own.conns.Push(NewConn(q.driver, incoming))
-		q.connCount++
 		q.changed.Signal()
 	}
-}
-
-// takeConn removes the oldest stream of the identity whose turn it is. connCount must be positive.
-func (q *AcceptQueue) takeConn() *Conn {
-	next := q.turns.Pop()
-	conn := next.conns.Pop()
-	q.connCount--
-	if next.conns.IsEmpty() {
-		delete(q.backlogs, next.identity)
-	} else {
-		q.turns.Push(next)
-	}
-	return conn
 }
 
 // Accept returns the next stream, or the cause of Close or of the end of ctx. The caller must not hold the lock.
@@ -90,14 +58,14 @@ func (q *AcceptQueue) Accept(ctx context.Context) (*Conn, error) {
 	q.driver.Lock()
 	defer q.driver.Unlock()
 	for q.closeCause == nil {
-		if q.connCount == 0 {
+		conn, isFound := q.conns.Pop()
+		if !isFound {
 			if ctx.Err() != nil {
 				return nil, context.Cause(ctx)
 			}
 			q.changed.Wait()
 			continue
 		}
-		conn := q.takeConn()
 		if isAbandoned := conn.stream.HasEnded() && !conn.stream.IsAccepted(); !isAbandoned {
 			return conn, nil
 		}
@@ -118,8 +86,8 @@ func (q *AcceptQueue) CloseLocked(cause error) {
 		return
 	}
 	q.closeCause = cause
-	for q.connCount > 0 {
-		q.takeConn().stream.Abort(q.driver.now)
+	for conn, isFound := q.conns.Pop(); isFound; conn, isFound = q.conns.Pop() {
+		conn.stream.Abort(q.driver.now)
 	}
 	q.changed.Broadcast()
 }

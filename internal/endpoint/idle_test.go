@@ -154,7 +154,7 @@ func TestClosedStreamsLeaveBacklogForOthers(t *testing.T) {
 	}
 	excess, other := n.dial(DialOptions{}), n.dialFrom(n.clients[1], DialOptions{})
 	n.run(time.Second)
-	if count := queue.backlogs[ids.Identity(clientCredentials[0].ID)].conns.Len(); !errors.Is(excess.endError, apierror.Overloaded) || !other.IsAccepted() {
+	if count := queue.conns.KeySize(ids.Identity(clientCredentials[0].ID)); !errors.Is(excess.endError, apierror.Overloaded) || !other.IsAccepted() {
 		t.Errorf("queued_count=%d excess: %v, other: %v", count, excess.endError, other.endError)
 	}
 }
