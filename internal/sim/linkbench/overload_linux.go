@@ -25,7 +25,7 @@ const (
 	capacityLatency = 100 * time.Millisecond
 	goodputLatency  = time.Second
 
-	initialSearchRate = 1000
+	initialSearchRate = 4000
 	searchStep        = 3 * time.Second
 	idleDuration      = 2 * echoInterval
 	// normalShare is the share of the capacity that is offered after an overload.
@@ -245,7 +245,7 @@ func (b *nodeBench) findCapacity(ctx context.Context) (steadyResult, error) {
 		return b.measureSteady(ctx, loadPhase{b.capacity, b.duration})
 	}
 	rate, err := bench.SearchRate(initialSearchRate/float64(1+b.competitorCount), func(rate float64) (bool, error) {
-		result, err := b.measureSteady(ctx, loadPhase{rate, searchStep})
+		result, err := b.measureSteady(ctx, loadPhase{rate, min(searchStep, b.duration/2)})
 		return result.isWithinLimit(), err
 	})
 	for ; err == nil && rate >= quietLoad.rate; rate *= bench.BackOffFactor {
