@@ -2,7 +2,6 @@ package overload
 
 import (
 	"math"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// maxIdleYield is above the time that a yield takes in a process with no backlog.
-	maxIdleYield = 200 * time.Microsecond
 	// maxAlarmLateness is above the lateness of a timer in an idle process, and far below every timeout.
 	maxAlarmLateness = 15 * time.Millisecond
 	// maxAlarmAdvance spares a busy process the moves of its timer. An idle one follows its
@@ -19,26 +16,11 @@ const (
 	maxAlarmAdvance = 50 * time.Millisecond
 )
 
-// awaitInputIfLate yields, and calls AwaitInput if that ends more than margin after dueAt. It
-// spares an idle process the system calls. A new goroutine goes ahead of all others, so it must yield to see a backlog.
-func awaitInputIfLate(dueAt clock.Instant, margin time.Duration) {
-	runtime.Gosched()
-	if clock.ReadProcessClock().Sub(dueAt) > margin {
-		AwaitInput()
-	}
-}
-
-// MeasureInputDelay returns how long the input that is ready now waits to be handled, and takes as long.
-func MeasureInputDelay() time.Duration {
-	startedAt := clock.ReadProcessClock()
-	awaitInputIfLate(startedAt, maxIdleYield)
-	return clock.ReadProcessClock().Sub(startedAt)
-}
-
 // Alarm runs a state machine's timers in real time. In a process that is busy or was paused it first waits
 // for the input that is ready, so that no timeout overtakes its answer. Its methods require the owner's lock.
 type Alarm struct {
-	timer *time.Timer
+	timer   *time.Timer
+	yielder Yielder
 	// deadline is the clock.Instant at which timer fires.
 	deadline atomic.Int64
 }
@@ -47,7 +29,12 @@ type Alarm struct {
 func NewAlarm(run func()) *Alarm {
 	a := new(Alarm)
 	a.timer = time.AfterFunc(math.MaxInt64, func() {
-		awaitInputIfLate(clock.Instant(a.deadline.Load()), maxAlarmLateness)
+		deadline := clock.Instant(a.deadline.Load())
+		// A timer's goroutine goes ahead of all others, so a backlog shows only after a yield.
+		a.yielder.Yield()
+		if clock.ReadProcessClock().Sub(deadline) > maxAlarmLateness {
+			AwaitInput()
+		}
 		run()
 	})
 	a.Clear()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -14,11 +13,6 @@ const (
 	// A hop is busy if its frames change from one flow to another busySwitchCount times in one activityWindow.
 	busySwitchCount = 24
 	activityWindow  = 16 * time.Millisecond
-
-	// A yield that takes minBacklogYield shows that other goroutines wait for a processor.
-	minBacklogYield = 100 * time.Microsecond
-	// A reader that has found no backlog looks again after backlogSampleSpacing flushes.
-	backlogSampleSpacing = 16
 )
 
 // activityMeter tells whether independent frames follow each other so closely that a short wait saves writes.
@@ -39,21 +33,5 @@ func (m *activityMeter) recordFrame(now clock.Instant, flow protocol.Flow) {
 	if flow != m.lastFlow {
 		m.lastFlow = flow
 		m.switchCount++
-	}
-}
-
-// backlogSampler lets the other readers of a saturated process add their frames to a write. A yield
-// in an idle process only wakes a thread, so it is repeated only while it finds others. It belongs to one reader.
-type backlogSampler struct{ skippedCount int }
-
-func (s *backlogSampler) yieldIfBacklogged() {
-	if s.skippedCount < backlogSampleSpacing {
-		s.skippedCount++
-		return
-	}
-	startedAt := clock.ReadProcessClock()
-	runtime.Gosched()
-	if clock.ReadProcessClock().Sub(startedAt) < minBacklogYield {
-		s.skippedCount = 0
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -59,6 +60,8 @@ type Conn struct {
 	socket *socket
 	limits Limits
 	reader reader
+	// yielder precedes a write, so that the other readers of a saturated process add their frames to it.
+	yielder overload.Yielder
 
 	// mutex guards the fields below. It is a leaf in every lock order.
 	mutex sync.Mutex

@@ -36,8 +36,7 @@ func (f Frame) DecodeMessage(message decodable) error {
 
 // reader is the state of the goroutine that calls ReadFrame.
 type reader struct {
-	batch   Batch
-	backlog backlogSampler
+	batch Batch
 	// receivedCount is what an acknowledgment reports. The writer reads it.
 	receivedCount atomic.Uint32
 	// socketReadCount counts the socket's reads, of which chunkReadCount were for the current chunk.
@@ -227,7 +226,7 @@ func (c *Conn) prepareRead() {
 		c.mutex.Unlock()
 	}
 	if len(r.batch.conns) > 0 {
-		r.backlog.yieldIfBacklogged()
+		c.yielder.Yield()
 	}
 	r.batch.Flush()
 }

@@ -80,8 +80,7 @@ func (c *Conn) delayWrite(now clock.Instant, delay time.Duration) {
 		return
 	}
 	c.delayTimer = time.AfterFunc(delay, func() {
-		// The readers that are ready may add to the write.
-		runtime.Gosched()
+		c.yielder.Yield()
 		growStack()
 		c.mutex.Lock()
 		if c.isWriting {
@@ -89,7 +88,7 @@ func (c *Conn) delayWrite(now clock.Instant, delay time.Duration) {
 			return
 		}
 		c.isWriting = true
-		c.write(true)
+		c.write(false)
 	})
 }
 
