@@ -144,7 +144,7 @@ func (f *routeFinder) listDirectRoutes(key routeKey) (routes []*wirev1.Route) {
 	}
 	for _, id := range [...]ids.Router{key.first, key.second} {
 		if egress := f.graph.nodes[id]; isCutOff(f.ingress.node) && isCutOff(egress) && f.findDirectAddress(egress) != "" {
-			routes = append(routes, &wirev1.Route{Routers: []uint32{uint32(f.ingress.node.id), uint32(id)}, EgressAddress: f.findDirectAddress(egress)})
+			routes = append(routes, &wirev1.Route{Routers: []uint32{uint32(f.ingress.id), uint32(id)}, EgressAddress: f.findDirectAddress(egress)})
 		}
 	}
 	return routes
