@@ -28,6 +28,8 @@ type Trust struct {
 	clock       clock.Clock
 	// keys is nil before the first answer.
 	keys *keySet
+	// keysConfirmedAt is the challenge of the last answer that had keys.
+	keysConfirmedAt clock.Instant
 	// answeredAt is the cluster time of the last answer, whose challenge was made at challengedAt.
 	answeredAt   time.Time
 	challengedAt clock.Instant
@@ -120,8 +122,8 @@ func (t *Trust) adoptAnswer(challenge Challenge, keys *keySet, nonce, keySetHash
 	}
 	if t.keys == nil || challenge.createdAt >= t.challengedAt {
 		// A controller that is behind neither removes a newer key nor restores a removed one.
-		if !t.IsValid() || keys.index >= t.keys.index {
-			t.keys = keys
+		if t.keys == nil || keys.index >= t.keys.index || challenge.createdAt.Sub(t.keysConfirmedAt) >= protocol.KeySetLifetime {
+			t.keys, t.keysConfirmedAt = keys, challenge.createdAt
 		}
 		t.answeredAt = answeredAt
 		t.challengedAt = challenge.createdAt

@@ -66,7 +66,7 @@ func (t *Ingress) findListener(cached *service, binding ids.Binding) *listener {
 
 func (t *Ingress) isOffered(target *listener) bool {
 	hasRoute := target.routes.routes[0].path.Len()+target.routes.routes[1].path.Len() > 0
-	return target.isListed && hasRoute && t.pool.ClusterTimeMs() < target.expiryMs && !t.pool.IsBlocked(target.host)
+	return target.isListed && hasRoute && t.tickets.nowMs < target.expiryMs && !t.pool.IsBlocked(target.host)
 }
 
 // hasEgress reports whether a ticket has named the last router of path. Any edge

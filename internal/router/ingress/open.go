@@ -33,7 +33,7 @@ func (t *Ingress) findUsableTicket(client *Client, cached *service) *service {
 	if cached == nil || !client.session.allowsService(cached.id) || t.pool.IsBlocked(client.identity) {
 		return nil
 	}
-	nowMs := t.pool.ClusterTimeMs()
+	nowMs := t.tickets.readTimeMs()
 	if nowMs == 0 || nowMs >= min(cached.expiryMs, client.session.confirmedUntilMs, client.session.expiryMs) {
 		return nil
 	}

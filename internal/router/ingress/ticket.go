@@ -146,7 +146,7 @@ func (t *Ingress) applyVerdicts(now clock.Instant, held *listener, listed *wirev
 			cached.recordWithdrawal(protocol.HashTerminator(held.binding, egress))
 		}
 	}
-	return isUnknown && t.pool.ClusterTimeMs() < held.expiryMs
+	return isUnknown && t.tickets.nowMs < held.expiryMs
 }
 
 func (s *service) recordWithdrawal(terminator uint64) {
@@ -210,7 +210,7 @@ func (t *Ingress) storePermission(now clock.Instant, stored *listener, listed *w
 	for index, egress := range listed.Egresses[:min(len(listed.Egresses), len(key))] {
 		key[index] = ids.Router(egress.RouterId)
 	}
-	nowMs := t.pool.ClusterTimeMs()
+	nowMs := t.tickets.nowMs
 	isValid := stored.isListed && nowMs < stored.expiryMs
 	if isValid && key[1] == 0 {
 		if other := slices.Index(stored.routes.key[:], key[0]); other >= 0 && stored.routes.key[1] != 0 {

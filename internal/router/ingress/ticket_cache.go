@@ -85,6 +85,8 @@ type ticketCache struct {
 	refreshes *controllers.Batcher[*service]
 	// uncachedChangeAt is when a controller last announced the listeners of a service that byID lacked.
 	uncachedChangeAt clock.Instant
+	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
+	nowMs int64
 }
 
 func newTicketCache(pool *controllers.Pool, listeners listenerTable) *ticketCache {
@@ -96,6 +98,11 @@ func newTicketCache(pool *controllers.Pool, listeners listenerTable) *ticketCach
 		IsIncomplete: c.isIncomplete,
 	})
 	return c
+}
+
+func (c *ticketCache) readTimeMs() int64 {
+	c.nowMs = c.pool.ClusterTimeMs()
+	return c.nowMs
 }
 
 // isIncomplete reports whether a controller that hears other routers may know more about cached.
@@ -189,7 +196,7 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 
 // store merges answer into cached. An answer from a lesser index only adds listeners and withdraws them.
 func (c *ticketCache) store(now clock.Instant, cached *service, answer *ticketAnswer) {
-	nowMs := c.pool.ClusterTimeMs()
+	nowMs := c.readTimeMs()
 	if answer.index >= cached.index || nowMs >= cached.expiryMs {
 		cached.name = answer.ServiceName
 		cached.closesOnSessionExpiry = answer.CloseOnSessionExpiry
@@ -258,6 +265,6 @@ func (c *ticketCache) sweep(now clock.Instant) {
 		c.byID.Delete(unused.id)
 		c.refreshes.Remove(unused)
 	}
-	nowMs, nextExpiryMs := c.pool.ClusterTimeMs(), c.pool.Summarize().TicketExpiryMs
+	nowMs, nextExpiryMs := c.readTimeMs(), c.pool.Summarize().TicketExpiryMs
 	c.refreshWhere(now, now, func(cached *service) bool { return nowMs >= cached.refreshMs && nextExpiryMs >= cached.minNextExpiryMs })
 }
