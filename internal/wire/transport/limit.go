@@ -134,10 +134,10 @@ func (l *inFlightLimit) observe(sample *delaySample, readKernel func() (kernelSt
 	ownDelay := delays.forward - l.foreign.forward
 	// Two saturated directions share one round trip, so each yields to part of the other's queue.
 	peerDelay := max(0, delays.reverse-2*l.foreign.reverse)
-	isClear := ownDelay < allowedDelay/4 && peerDelay < target
+	isClear := ownDelay < allowedDelay/4 && peerDelay < target*5/2
 
 	bytesPerNanosecond := float64(sample.inFlight) / float64(sample.roundTrip())
-	excessDelay := ownDelay + peerDelay*2/3 - allowedDelay
+	excessDelay := ownDelay + peerDelay/6 - allowedDelay
 	size := int(bytesPerNanosecond * float64(sample.roundTrip()-excessDelay))
 	size = min(size, 2*sample.inFlight) + additiveSize
 	if isClear {
@@ -188,10 +188,10 @@ func (l *inFlightLimit) advanceReduction(sample *delaySample, excessDelay time.D
 	reduction.maxSize = max(reduction.maxSize, size)
 	reduction.sampleCount++
 	hasEnoughSamples := reduction.sampleCount >= minReductionSamples || reduction.isSevere
-	hasStood := hasEnoughSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip)
+	isPersistent := hasEnoughSamples && sample.answeredAt.Sub(reduction.startedAt) >= max(minReductionDuration, l.baseRoundTrip)
 	// The initial limit is a guess, which one sample can refute.
 	isRefuted := reduction.isSevere && l.provenSize < initialBulkLimit
-	if !hasStood && !isRefuted {
+	if !isPersistent && !isRefuted {
 		return
 	}
 	floor := l.size / 4

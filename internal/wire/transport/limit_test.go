@@ -180,7 +180,7 @@ func TestSaturatedLineStaysFullWithAShortQueue(t *testing.T) {
 				// The rest is a margin for the order in which goroutines run.
 				minShare := 0.9
 				if testCase.isBidirectional {
-					minShare = 0.76
+					minShare = 0.8
 				}
 				load.check(2*duration, duration, minShare*testCase.bitsPerSecond, testCase.maxDelay)
 			})
