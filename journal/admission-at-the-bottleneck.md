@@ -1,0 +1,66 @@
+# Admission at the bottleneck
+
+This replaces the design of [overload.md](overload.md), the pacers of [isolation.md](isolation.md), and the timeouts of [overload-control.md](overload-control.md).
+
+## Problem
+
+Each process admitted its own work, and nobody admitted its clients'. That looked right while simulated devices shared a process with their routers. With one node in each
+process, `holdfast-sim bench overload --competitors 5 --duration 15s` on six cores showed this for v0.3.0 (bd0df5d), once each:
+
+| Node | Capacity | Load | Goodput | Echo p99 | Streams lost | Normal within 10 s |
+|---|---|---|---|---|---|---|
+| Ingress | 3,105/s | 2x; 10x | 38%; 32% | 30 s; 35 s | 0; 0 | no; no |
+| Host | 488/s | 2x; 10x | 68%; 13% | 22 s; 63 s | 0; 3 | no; no |
+
+Meanwhile one busy goroutine in an application made the SDK refuse half of 1,000 dials.
+
+## The design
+
+- **Turns.** A server starts a few new operations, and then waits until the input that is ready has been handled. The backlog therefore moves from the kernel, where it
+  is neither fair nor visible, into a queue that is both. The old gate did the same at the wrong end.
+- **The level is an interval for each identity, not a share of the requests.** A share would refuse a quiet device as often as the one that floods. An interval gives max-min fair shares, and needs one timestamp at the source.
+- **The newest held dial goes first.** With the oldest first, every admitted dial would have waited for nearly the whole timeout.
+- **A burst is not an overload.** Dials that were all held within 0.75 s wait for as long as some succeed. Otherwise a program that starts 2,000 dials at once would lose most of them.
+- **An ingress refuses the first open of a device that does not know a host's level.** Most devices dial too seldom to learn it from a reply. Pushing it to every device would cost a write each.
+
+## Each change by itself
+
+These are from the seeded simulation, where each frame costs CPU time: 23 clients, a capacity of about 1,000 connects a second, 40 ms between the regions, and 3 s of overload.
+Rows are cumulative, and give the goodput at 2x and 10x. The first two are one seed, and the others the range of four. The first two also overstate the transit routers' capacity by half.
+
+| Change | Ingress | Host | Egress | Transit | Normal 2 s later |
+|---|---|---|---|---|---|
+| Turns of 32, and a level from the last 50 ms | 94%; 83% | 104%; 87% | 74%; 17% | 22%; 11% | not behind routers |
+| Turns that follow the round's duration, no repetition of a queued open, held dials leave gradually | 91%; 87% | 105%; 104% | 90%; 63% | 44%; 23% | the same, but for the egress at 2x |
+| The level remembers the capacity, and assumes 250 ms of feedback delay | 99%; 100% | 103%; 96 to 102% | 90 to 100%; 56 to 66% | 79 to 97%; 57 to 65% | not behind routers at 10x |
+| A router drops a second copy after 100 ms | | | 87 to 97%; 77 to 98% | 82 to 99%; 97 to 104% | 15 of 16 |
+
+From here on each of 32 or 48 seeds draws its role, a capacity of 1,000 to 2,000, and a factor of 2 to 10.
+
+| Change | Egress | Transit | Normal 2 s later |
+|---|---|---|---|
+| One route for each open while a router is overloaded | 102 to 133% | 85 to 116% | 27 of 32 |
+| An open that can only be dropped waits 2 s, not 0.5 s | 76 to 122% | 89 to 112% | 48 of 48 |
+
+Over 100% is possible because the capacity counts two copies of each open, and because replies that end just after the overload count.
+
+## What failed, and wrong guesses
+
+- **Transit routers are the hard case.** I expected the same scheduler to do. But forwarding an open is a tenth of what it causes, and the rest arrives a round trip later. An idle round
+  lets the whole queue out, the answers flood the input, and the delay makes streams probe. That lasted at half the capacity.
+- **Pacing the turns** at 1.4 times the estimated capacity should have cured that. It lost nearly everywhere, at three times the capacity above: transit 65 to 74% against 85 to 93% at 2x, ingress 79 to 89%, and
+  six of eight runs behind routers at 10x did not recover. The first estimate is too low, and pacing keeps it low. It only halved the streams' worst delay. It was not committed.
+- **Shedding sooner added load.** The opens that were dropped at the onset came back together every 2 s, on both routes, long after the load had fallen.
+- **The lesser of two routes' levels** let the busier router stay over its own, because every open went to both.
+- **A source that ignores its level raised everybody's,** since the arrivals never fell. The level now counts each source only up to what it is allowed. A device of v0.3.0 is such a source.
+- **Keeping the stricter of two nodes' levels at the device** held it for 1.5 s after its end, and then released every held dial at once.
+- **Letting the level fall four times faster** shortened the recovery of sparse sources by little, and made 2 of 48 other seeds fail.
+- **A jump to a long interval when each queued task has its own source** cut the shed tasks from 4,151 to 2,943 in a model, and raised the goodput from 92% to 95%. It would also fail dials in a short burst, so it was removed.
+- **A level for each listener** gave a client of 50 services on one host 50 times its share: 32% goodput at 10x with handshakes. The listeners of one process now share one.
+
+## What it costs
+
+Without the pacers, a flood of opens saturates a host's processor where it used to be held to 2,000 a second. Nobody else fails, but their p99 rises about four times, and it used to rise about twice.
+
+A source that sends less than once in 1.5 s never hears of a level's end, and waits for it to expire. With more such sources than the node serves in a second, a few percent of the dials are held for up to 3 s after the load falls.
+Each of them also costs one refusal in 1.5 s, so in the model of `internal/overload` the goodput at 10x is 79% with 2.6 sources for each connect a second, and 56% with 4.4.
