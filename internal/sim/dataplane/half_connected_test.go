@@ -94,16 +94,20 @@ func TestFailingDialsOfOthersStopNoSecondOpinion(t *testing.T) {
 // The routes of the ticket fail, and the nearest controller hears no router that could replace them.
 func TestRoutesComeFromControllerThatKnowsSome(t *testing.T) {
 	s := newScript(t)
+	// The client's other ingress would have routes of its own.
+	s.findRouter(2).crash(stateExited)
 	opened := s.openStream(idlePattern)
 	s.cutNearestController(3, 4, 5, 6, 7)
 	restartProcess(s.getNearestController().process)
 	s.runFor(8 * time.Second)
-	for range 2 {
-		s.findHop(opened, 1).crash(stateSilent)
-		s.expectDelivery(opened.client, 3*time.Second)
-		s.expectDelivery(opened.hosts[0], 3*time.Second)
-		s.runFor(5 * time.Second)
-	}
+	s.findHop(opened, 1).crash(stateSilent)
+	s.expectDelivery(opened.client, 3*time.Second)
+	s.runFor(2 * time.Second)
+	// The stream survives the second failure only if the first has been replaced by now.
+	s.crashControllers()
+	s.findHop(opened, 1).crash(stateSilent)
+	s.expectDelivery(opened.client, 3*time.Second)
+	s.expectDelivery(opened.hosts[0], 3*time.Second)
 	s.expectRequest(time.Second)
 }
 
