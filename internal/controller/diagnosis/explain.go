@@ -140,6 +140,10 @@ func (v *View) describeOfflineRouters(routers []ids.Router) string {
 }
 
 func (v *View) formatSiteStep(routers []ids.Router) string {
+	isCompatible := func(router ids.Router) bool { return v.Topology().Routers[router].GetState() != IncompatibleState }
+	if incompatible := slices.DeleteFunc(slices.Clone(routers), isCompatible); len(incompatible) > 0 {
+		return fmt.Sprintf("Install the controllers' release on %s: `holdfast cluster status` shows their version.", v.formatRouters(incompatible))
+	}
 	return fmt.Sprintf("Check the power and the uplink of %s. %s lists the devices there.",
 		v.formatRouters(routers), FormatCommand("get devices --router %s", v.Snapshot.FormatRouterName(routers[0])))
 }

@@ -100,7 +100,7 @@ func (v *View) JudgeRouter(id ids.Router) *apiv1.Verdict {
 		verdict.NextStep = "Check the site's uplink, and that the transit routers are running."
 	case summary.State == IncompatibleState:
 		verdict.Detail = "it speaks protocol " + v.devices.FindMismatch(id)
-		verdict.NextStep = "Install the controllers' release on it: " + FormatCommand("cluster status") + " shows their version."
+		verdict.NextStep = v.formatSiteStep([]ids.Router{id})
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_OFFLINE:
 		verdict.NextStep = "Check the router's power, its uplink, and that its process runs."
 	case summary.Health == apiv1.RouterHealth_ROUTER_HEALTH_DEGRADED:

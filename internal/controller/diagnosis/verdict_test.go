@@ -103,6 +103,9 @@ func TestOneFaultMarksOneRouter(t *testing.T) {
 		if !slices.Equal(faults, []string{expected}) {
 			t.Errorf("faults = %q, expected only %q", faults, expected)
 		}
+		if nextStep := f.newView().SummarizeConnectivity().NextStep; strings.HasPrefix(nextStep, "Install") != strings.HasSuffix(expected, IncompatibleState) {
+			t.Errorf("%s: next step = %q", expected, nextStep)
+		}
 	}
 }
 
