@@ -174,6 +174,7 @@ func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
 	if s.HasEnded() {
 		return
 	}
+	s.PostponeOpen(0)
 	routes := s.side.getRoutes()
 	routes.Announce(now, stream.Route(protocol.RouteFirst))
 	routes.Announce(now, stream.Route(protocol.RouteSecond))

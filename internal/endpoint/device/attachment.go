@@ -28,6 +28,9 @@ const (
 	closeTimeout = 8 * time.Second
 	// overdueMargin is the least silence of a router that causes a ping.
 	overdueMargin = 60 * time.Millisecond
+	// A router that passes nothing on gets checkBurst such pings, and then one in each checkInterval.
+	checkInterval = 2 * time.Second
+	checkBurst    = 3
 	// requestTimeout exceeds the time in which a router tries every controller. It doubles after each expiry.
 	requestTimeout      = 15 * time.Second
 	maxRequestDoublings = 4
@@ -75,6 +78,8 @@ type Attachment struct {
 	// pingID is the newest ping, sent at pingedAt, or 0 once it is answered.
 	pingID   uint64
 	pingedAt clock.Instant
+	// checksRepaidAt is when the router may again get checkBurst pings.
+	checksRepaidAt clock.Instant
 	// announced holds the settings of the last ping.
 	announced pingSettings
 
@@ -161,6 +166,7 @@ func (m *Machine) HandleFrame(now clock.Instant, a *Attachment, frameType protoc
 	case protocol.FrameChannel:
 		err = a.handleChannelFrame(now, flags, payload)
 	case protocol.FrameRouted:
+		a.checksRepaidAt = 0
 		// The router passes on what others sent, so an invalid frame is not its fault.
 		_ = m.endpoint.HandleRouted(now, flags, payload)
 	case protocol.FrameMessage:

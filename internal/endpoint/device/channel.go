@@ -48,6 +48,8 @@ type Channel struct {
 	tokenSerial uint32
 	// hasSentOpen and isAnswered describe this circuit.
 	hasSentOpen, isAnswered bool
+	// isQueued says that the circuit is an idle stream's, and that its unanswered open may wait for spare capacity at the ingress.
+	isQueued bool
 	// mayHaveReachedHost is false only if the ingress refused every earlier circuit as unsent.
 	mayHaveReachedHost bool
 }
@@ -100,6 +102,7 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	c.attachedAt = now
 	c.overdueAt = 0
 	c.isAnswered = false
+	c.isQueued = c.isIdle()
 	if a.isSuspect {
 		a.expect(now)
 	}
@@ -127,7 +130,7 @@ func (c *Channel) closeCircuit(cause error) {
 
 func (c *Channel) forgetCircuit() {
 	c.mayHaveReachedHost = c.mayHaveReachedHost || c.hasSentOpen
-	c.hasSentOpen = false
+	c.hasSentOpen, c.isQueued = false, false
 	c.attachment.channels.Delete(c.number)
 	c.attachment = nil
 	c.machine().config.Timers.Cancel(&c.timer)
@@ -145,6 +148,9 @@ func (c *Channel) SendSegment(route protocol.Route, isOpen bool, flags protocol.
 		header.IsRepeat = c.hasSentOpen
 		header.Service = c.remote.serviceID
 		header.Binding = c.remote.binding
+		if c.isQueued && !c.hasSentOpen {
+			flags |= protocol.FlagBackground
+		}
 		c.hasSentOpen = true
 		if c.dial != nil && c.dial.OnlyRoute != nil {
 			header.Route = *c.dial.OnlyRoute
@@ -170,23 +176,28 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 // HandleWrite implements endpoint.Owner.
 func (c *Channel) HandleWrite(now clock.Instant) {
 	c.writtenAt = now
-	if m := c.machine(); c.attachment != m.selection.ingress {
-		m.wakeBy(now)
+	if c.isQueued {
+		c.requestCircuit()
+		c.machine().wakeBy(now)
 	}
 }
 
-// computeMoveTime returns when the stream should move to the ingress: at once, unless it had been idle for protocol.DeviceKeepalive.
-func (c *Channel) computeMoveTime() clock.Instant {
+// isIdle reports whether the stream had carried nothing for protocol.DeviceKeepalive when the previous ingress was last heard.
+func (c *Channel) isIdle() bool {
 	m := c.machine()
-	if c.dial != nil || m.config.IngressCheckInterval > 0 || m.selection.leftAt.Sub(max(c.writtenAt, c.receivedAt)) < protocol.DeviceKeepalive {
-		return 0
-	}
-	return m.selection.idleMoveAt
+	return c.dial == nil && m.config.IngressCheckInterval <= 0 && m.selection.leftAt.Sub(max(c.writtenAt, c.receivedAt)) >= protocol.DeviceKeepalive
+}
+
+// needsCircuit reports whether the stream has none through the ingress, or has data while its open waits for spare capacity.
+func (c *Channel) needsCircuit() bool {
+	return c.attachment != c.machine().selection.ingress || (c.isQueued && !c.isIdle())
 }
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
-	if c.attachment != nil && !c.remote.target.isGone(c.remote.binding) {
+	if c.isQueued {
+		c.postponeOpen(now)
+	} else if c.attachment != nil && !c.remote.target.isGone(c.remote.binding) {
 		c.attachment.expect(now)
 		c.checkForwarding(now)
 	}
@@ -222,17 +233,20 @@ func (c *Channel) handleRouted(routed *wirev1.Routed) {
 
 func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags protocol.Flags, segment []byte) {
 	if !c.isAnswered {
-		c.isAnswered = true
+		c.isAnswered, c.isQueued = true, false
 		c.lostAt = 0
 		c.roundTrip = max(now.Sub(c.attachedAt)-c.attachment.detector.Latency.Minimum(), time.Microsecond)
 		c.remote.recordAnswer()
-	} else if pause := now.Sub(c.receivedAt); pause >= overdueMargin {
+	} else if pause := now.Sub(c.receivedAt); pause >= overdueMargin && flags&protocol.FlagUrgent == 0 {
 		c.period = pause
 		c.burstLength = 0
 	}
 	c.receivedAt = now
 	c.recordForwarding(now)
-	c.burstLength = min(c.burstLength+1, minBurstLength)
+	// Answers to probes, such as those to both copies of a resumption, announce no further segment.
+	if flags&protocol.FlagUrgent == 0 {
+		c.burstLength = min(c.burstLength+1, minBurstLength)
+	}
 	c.stream.HandleSegment(now, route, flags, segment)
 	c.scheduleCheck(now)
 }
@@ -296,7 +310,7 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost
 	if canResume && !isRefusedDial {
 		if !c.isAnswered {
-			c.remote.recordFailure(now, err)
+			c.remote.recordFailure(now, a, err)
 		}
 		c.handleLoss(now, err)
 		return

@@ -45,7 +45,7 @@ func (a *Attachment) computePongDeadline() clock.Instant {
 	if a.pingID == 0 || a.isSuspect {
 		return clock.Never
 	}
-	return a.pingedAt.Add(4 * a.detector.Latency.Timeout(connectStagger))
+	return max(a.pingedAt, a.healthyAt).Add(4 * a.detector.Latency.Timeout(connectStagger))
 }
 
 // isForwarding is false for a router that has no link, does not hear the device, or is avoided.
@@ -64,14 +64,10 @@ func (a *Attachment) avoid(now clock.Instant, duration time.Duration) {
 	a.machine.invalidate(now)
 }
 
-// applyLoad spreads the moves of idle streams to a saturated ingress, and keeps the device from leaving a working ingress for a saturated router.
+// applyLoad keeps a client from leaving a working ingress for a saturated router.
 func (a *Attachment) applyLoad(now clock.Instant) {
 	m := a.machine
-	switch s := &m.selection; {
-	case !a.load.IsActive(now) || s.ingress == nil:
-	case a == s.ingress:
-		s.postponeIdleMoves(now)
-	case m.listeners.Len() == 0 && s.hasWorkingIngress(now):
+	if s := &m.selection; a != s.ingress && a.load.IsActive(now) && m.listeners.Len() == 0 && s.hasWorkingIngress(now) {
 		a.avoid(now, m.drawDuration(maxRetryDelay, 0.5, 1))
 		a.healthyAt, a.hasOffered = a.avoidedUntil, false
 	}
@@ -91,7 +87,7 @@ func (a *Attachment) recordDeferral(now clock.Instant) {
 // recordForwarding records that something has arrived for the channel from beyond its ingress.
 func (c *Channel) recordForwarding(now clock.Instant) {
 	c.overdueAt = 0
-	c.attachment.forwardedAt = now
+	c.attachment.forwardedAt, c.attachment.checksRepaidAt = now, 0
 }
 
 // checkForwarding finds a router that is heard and yet carries nothing, or does not hear the device.
@@ -102,7 +98,7 @@ func (c *Channel) checkForwarding(now clock.Instant) {
 	if len(m.selection.routers) < 2 {
 		return
 	}
-	if a.pingID == 0 && now.Sub(a.pingedAt) >= connectStagger {
+	if a.pingID == 0 && now >= max(a.pingedAt.Add(connectStagger), a.computeNextCheckTime()) {
 		a.sendPing(now)
 		m.wakeBy(a.computePongDeadline())
 	}

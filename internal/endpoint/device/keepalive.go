@@ -45,7 +45,17 @@ func (a *Attachment) sendPing(now clock.Instant) {
 	a.lastRequestID++
 	a.pingID = a.lastRequestID
 	a.pingedAt = now
+	a.checksRepaidAt = max(now, a.checksRepaidAt).Add(checkInterval)
 	a.sendMessage(&wirev1.DeviceMessage{RequestId: a.pingID, Body: &wirev1.DeviceMessage_Ping{Ping: ping}})
+}
+
+// computeNextCheckTime returns the earliest time of a ping for something overdue. Without a limit,
+// the pings of the devices that wait for a saturated router take the processor time that they wait for.
+func (a *Attachment) computeNextCheckTime() clock.Instant {
+	if a.machine.config.IngressCheckInterval > 0 && a.load.Delay(a.pingedAt) == 0 {
+		return 0
+	}
+	return a.checksRepaidAt.Add(-checkBurst * checkInterval)
 }
 
 // expect has the router checked, because something is overdue.
@@ -60,7 +70,7 @@ func (a *Attachment) expectBy(now, deadline clock.Instant) {
 		a.machine.invalidate(now)
 	}
 	a.isAwaited = true
-	a.detector.Expect(max(now, deadline))
+	a.detector.Expect(max(now, deadline, a.computeNextCheckTime()))
 	a.scheduleTimer()
 }
 
@@ -116,7 +126,7 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 	}
 	if a.requests.Len() > 0 {
 		a.isAwaited = true
-		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(connectStagger)))
+		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(connectStagger), a.computeNextCheckTime()))
 	}
 	if a.detector.Check(now) || now >= a.computePingDeadline() {
 		a.sendPing(now)

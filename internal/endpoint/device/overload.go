@@ -3,6 +3,7 @@ package device
 import (
 	"errors"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
+
+// idleRepeatDelay is the age at which an idle stream first repeats its open. It repeats again whenever that age has doubled.
+const idleRepeatDelay = 5 * time.Second
 
 // deferredDials holds the dials of a target that wait for the level of the ingress, or of every listener.
 // The newest goes first, so that under a lasting overload the admitted dials are fast.
@@ -79,7 +83,11 @@ func (a *Attachment) findListenerLoad(binding ids.Binding) *overload.Limit {
 // postponeOpen keeps the channel from repeating an open that may still be queued, and returns the delay of the queues on its way.
 func (c *Channel) postponeOpen(now clock.Instant) time.Duration {
 	delay := c.attachment.load.Delay(now) + c.attachment.findListenerLoad(c.remote.binding).Delay(now)
-	c.stream.PostponeOpen(c.attachedAt.Add(min(4*delay, overload.MaxDelay)))
+	wait := min(4*delay, overload.MaxDelay)
+	if c.isQueued {
+		wait = idleRepeatDelay << bits.Len64(uint64(now.Sub(c.attachedAt)/idleRepeatDelay))
+	}
+	c.stream.PostponeOpen(c.attachedAt.Add(wait))
 	return delay
 }
 

@@ -79,11 +79,13 @@ func (r *remote) recordAnswer() {
 	r.lossCause = nil
 }
 
-// recordFailure delays the next batch once, however many circuits of the last one fail.
-func (r *remote) recordFailure(now clock.Instant, err error) {
+// recordFailure delays the next batch once, however many circuits of the last one fail at a.
+func (r *remote) recordFailure(now clock.Instant, a *Attachment, err error) {
+	m := r.target.machine
 	if r.moving.Len() == 0 {
-		r.retry.postpone(r.target.machine, now, err)
+		r.retry.postpone(m, now, err)
 	}
+	r.retry.foregroundAt = max(r.retry.foregroundAt, now.Add(m.drawDuration(a.load.Delay(now), 1, 2)))
 }
 
 // failDetached resets the streams that have no circuit.
@@ -95,15 +97,14 @@ func (r *remote) failDetached(now clock.Instant, cause error) {
 
 func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 	ingress := m.selection.ingress
-	isForeground, moveAt := false, clock.Never
+	isForeground := false
 	for _, channel := range r.moving.CloneValues() {
-		moveAt = min(moveAt, channel.computeMoveTime())
 		isWaiting := channel.isDetached()
 		switch {
-		case !isWaiting && channel.attachment == ingress:
+		case !isWaiting && !channel.needsCircuit():
 			r.removeMoving(channel)
 		case !isWaiting:
-			isForeground = isForeground || !channel.attachment.isHealthy(now)
+			isForeground = isForeground || channel.isQueued || !channel.attachment.isHealthy(now)
 		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout(now))):
 			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
 		case channel.isDetached() && m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
@@ -115,7 +116,7 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 		}
 	}
 	canResolve := ingress != nil && ingress.requests.Len() < maxRequestCount && m.hasToken()
-	if r.moving.Len() == 0 || !canResolve || !m.hasReached(now, moveAt) || !r.retry.isDue(m, now, isForeground) {
+	if r.moving.Len() == 0 || !canResolve || !r.retry.isDue(m, now, isForeground) {
 		return
 	}
 	serial := m.session.serial
@@ -148,11 +149,8 @@ func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
 	r.absentAt = 0
 	r.hasRefusedToken = false
 	for _, channel := range r.moving.CloneValues() {
-		if now < channel.computeMoveTime() {
-			continue
-		}
 		r.removeMoving(channel)
-		if channel.attachment != ingress {
+		if channel.needsCircuit() {
 			channel.attach(now, ingress)
 		}
 	}

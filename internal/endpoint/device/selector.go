@@ -9,7 +9,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -35,8 +34,6 @@ type routerSelector struct {
 	ingress, standby *Attachment
 	// leftAt is when the previous ingress was last heard, or 0 before there was one.
 	leftAt clock.Instant
-	// idleMoveAt is when the idle streams follow to an ingress that has no spare capacity, or 0.
-	idleMoveAt clock.Instant
 	// expectedCount counts the attempts that are likely to succeed soon.
 	expectedCount int
 	// err is the last failure of any router.
@@ -154,10 +151,10 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 		if !isSettled || !s.verifyRouter(now, best, maxRetryDelay) {
 			return nil
 		}
-	case current.isSuspect:
-		// A busy line delays both routers, so the other must answer while this one does not.
-		if best.detector.ReceivedAt() < current.suspectAt {
-			best.expect(now)
+	case current.isSuspect || current.needsController:
+		// A busy line delays both routers, and both may lack controllers. So the other must answer a later question than this one got.
+		if best.router.attemptedAt < current.pingedAt && (best.pingID != 0 || best.pingedAt < current.pingedAt) {
+			best.requestWelcome(now)
 			return nil
 		}
 		// After a silence of both, the first to answer is no better.
@@ -219,7 +216,7 @@ func (s *routerSelector) leaveIngress(now clock.Instant) {
 	previous := s.ingress
 	s.ingress = nil
 	previous.router.fallbackOrder = s.machine.config.Random.Int()
-	s.leftAt, s.idleMoveAt = previous.detector.ReceivedAt(), 0
+	s.leftAt = previous.detector.ReceivedAt()
 	s.postponeAttempts(now)
 	switch {
 	case now >= previous.avoidedUntil:
@@ -244,9 +241,6 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 	s.ingress = next
 	s.postponeAttempts(now)
 	next.hasOffered = false
-	if isHandshakeLate := next.healthyAt == now && now > next.expectedBy; isHandshakeLate || next.load.IsActive(now) {
-		s.postponeIdleMoves(now)
-	}
 	next.router.fallbackOrder = -1
 	s.sortRouters()
 	if s.leftAt != 0 {
@@ -270,13 +264,6 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 		each.offered = nil
 		each.reachability = nil
 		each.retry.foregroundAt = now
-	}
-}
-
-// postponeIdleMoves runs when the ingress has no spare capacity.
-func (s *routerSelector) postponeIdleMoves(now clock.Instant) {
-	if s.idleMoveAt == 0 {
-		s.idleMoveAt = now.Add(s.machine.drawDuration(s.leftAt.Add(protocol.IdleMoveTimeout).Sub(now), 0, 1))
 	}
 }
 

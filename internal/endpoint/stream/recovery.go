@@ -276,7 +276,8 @@ func (m *Machine) updateRoute(now clock.Instant, route Route, incoming *Segment,
 
 func (m *Machine) completeRequest(now clock.Instant, incoming *Segment) {
 	r := &m.recovery
-	if incoming.Echo == r.request || !r.isRequestOverdue {
+	// A resumption may have waited for spare capacity.
+	if !r.isRequestOverdue || (incoming.Echo == r.request && (m.link != linkOpening || !m.isAccepted)) {
 		m.observeRoundTrip(now, r.requestedAt)
 	}
 	r.request = 0

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -16,20 +17,24 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 		return
 	}
 	if header.IsOpen && !header.IsRepeat {
-		if d.sendLoad(now); !d.server.Scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
-			d.queueOpen(now, flags, *header, bytes.Clone(segment))
+		scheduler, timeout := &d.server.Scheduler, overload.RefusalTimeout
+		if flags&protocol.FlagBackground != 0 {
+			scheduler, timeout, flags = &d.server.idleResumptions, protocol.IdleMoveTimeout, flags&^protocol.FlagBackground
+		}
+		if d.sendLoad(now); !scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
+			d.queueOpen(now, scheduler, timeout, flags, *header, bytes.Clone(segment))
 			return
 		}
 	}
 	d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
 }
 
-func (d *Device) queueOpen(now clock.Instant, flags protocol.Flags, header protocol.ChannelHeader, segment []byte) {
+func (d *Device) queueOpen(now clock.Instant, scheduler *overload.Scheduler, timeout time.Duration, flags protocol.Flags, header protocol.ChannelHeader, segment []byte) {
 	if d.queuedOpens == nil {
 		d.queuedOpens = map[uint64]struct{}{}
 	}
 	d.queuedOpens[header.Channel] = struct{}{}
-	d.server.Scheduler.Enqueue(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: len(segment), Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, refusal error) {
+	scheduler.Enqueue(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: len(segment), Timeout: timeout, Run: func(now clock.Instant, refusal error) {
 		_, isOpen := d.queuedOpens[header.Channel]
 		if delete(d.queuedOpens, header.Channel); len(d.queuedOpens) == 0 {
 			d.queuedOpens = nil

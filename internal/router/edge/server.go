@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
@@ -36,6 +37,8 @@ type Options struct {
 	Links   *link.Table
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
+	// AfterInput is as in overload.Config.
+	AfterInput overload.AfterInput
 }
 
 // account is what the connections of one key share.
@@ -65,6 +68,8 @@ type Server struct {
 	announced *wirev1.Welcome
 	// hadController is whether a controller was available at the last check for an announcement.
 	hadController bool
+	// idleResumptions admits the opens of idle streams that move here. They must all be served, so refusing one would only add load, and they raise no level.
+	idleResumptions overload.Scheduler
 }
 
 // NewServer returns a Server with no connections.
@@ -73,6 +78,7 @@ func NewServer(environment *machine.Environment, options Options) *Server {
 		Environment: environment, pool: options.Pool, links: options.Links, ingress: options.Ingress, egress: options.Egress,
 		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{},
 	}
+	s.idleResumptions = overload.NewScheduler(overload.Config{Node: "the ingress", MinTurnLength: overload.MinOpenTurnLength, AfterInput: options.AfterInput})
 	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
 	return s

@@ -94,7 +94,7 @@ func New(now clock.Instant, options Options) *Node {
 		Pool: n.Pool, Links: n.Links, DisableCache: options.DisableTicketCache, Observer: options.Observer, DialRouter: options.DialRouter,
 	})
 	n.Egress = egress.New(now, environment, egress.Options{Pool: n.Pool, Links: n.Links, ClusterID: options.ClusterID, ExchangeKey: options.ExchangeKey})
-	n.Devices = edge.NewServer(environment, edge.Options{Pool: n.Pool, Links: n.Links, Ingress: n.Ingress, Egress: n.Egress})
+	n.Devices = edge.NewServer(environment, edge.Options{Pool: n.Pool, Links: n.Links, Ingress: n.Ingress, Egress: n.Egress, AfterInput: options.AfterInput})
 	n.Links.Configure(now, options.State.Config())
 	return n
 }

@@ -84,42 +84,42 @@ func TestIdleStreamsMoveAtOnceToRouterWithSpareCapacity(t *testing.T) {
 	s, streams := newIdleScript(t)
 	before, checkCount := s.countWork(), countDeviceChecks(s.findRouter(2))
 	s.findRouter(1).crash(stateExited)
-	s.waitUntil("every stream has moved", 100*time.Millisecond, func() bool { return countStreamsAt(s.findRouter(2), streams) == len(streams) })
+	s.waitUntil("every stream has moved", protocol.MaxBackgroundDelay+100*time.Millisecond, func() bool { return countStreamsAt(s.findRouter(2), streams) == len(streams) })
 	if work := s.countWork(); *checkCount != 0 || work.circuits-before.circuits != len(streams) || work.deviceRequests-before.deviceRequests != len(s.clients) {
 		t.Errorf("check_count=%d, and the work went from %+v to %+v, expected no check, one circuit for each stream and one request for each client", *checkCount, before, work)
 	}
 }
 
+// The fallback needs about 6 s for the idle streams, and serves a stream with data and new dials meanwhile.
 func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
-	s, streams := newIdleScript(t)
+	s := newScript(t, addClients(19))
+	streams := s.openIdleStreams(60)
+	s.runFor(3 * protocol.DeviceKeepalive)
 	fallback := s.findRouter(2)
-	announceLevel(fallback, time.Second, func() bool { return true })
-	before := s.countWork()
+	fallback.cpu.frameCost = 400 * time.Microsecond
+	before, frameCount := s.countWork(), fallback.cpu.frameCount
 	s.findRouter(1).crash(stateExited)
-	s.runFor(100 * time.Millisecond)
-	if count := countStreamsAt(fallback, streams); count > len(streams)/10 {
-		t.Errorf("%d of %d idle streams moved at once, expected at most a tenth", count, len(streams))
-	}
+	s.runFor(2 * time.Second)
 	waiting := slices.DeleteFunc(slices.Clone(streams), func(each *transfer) bool { return each.channel.Route().Ingress == fallback.name })
-	s.expectDelivery(waiting[0].client, 50*time.Millisecond)
+	if len(waiting) < len(streams)/2 {
+		t.Fatalf("%d of %d streams wait, expected a saturated router", len(waiting), len(streams))
+	}
+	last := len(waiting) - 1
+	s.expectDelivery(waiting[last].client, 400*time.Millisecond)
+	s.expectRequest(400 * time.Millisecond)
 	// The hosts speak first on streams that have not moved.
-	for _, each := range waiting[1:] {
+	written := waiting[last-20 : last]
+	for _, each := range written {
 		each.hosts[0].write(100)
 	}
-	for second := range 20 {
-		previousCount := countStreamsAt(fallback, streams)
-		s.runFor(time.Second)
-		if count := countStreamsAt(fallback, streams) - previousCount; count > len(streams)/4 {
-			t.Errorf("%d of %d idle streams moved in second=%d, expected at most a quarter", count, len(streams), second)
-		}
+	s.waitUntil("every stream has moved", protocol.IdleMoveTimeout-2*time.Second, func() bool { return countStreamsAt(fallback, streams) == len(streams) })
+	s.runFor(time.Second)
+	if slices.ContainsFunc(written, func(each *transfer) bool { return len(each.hosts[0].unread) > 0 }) {
+		t.Error("a host's data is unread after the move")
 	}
-	for _, each := range streams {
-		if each.channel.Route().Ingress != fallback.name || len(each.hosts[0].unread) > 0 {
-			t.Fatalf("%v has route=%+v and unread_count=%d after 20s, expected a move and the host's data", each.client, each.channel.Route(), len(each.hosts[0].unread))
-		}
-	}
-	if work := s.countWork(); work.circuits-before.circuits != len(streams) || work.deviceRequests-before.deviceRequests > 3*len(s.clients) {
-		t.Errorf("the work went from %+v to %+v, expected one circuit for each stream and, for each client, two resolves and a lookup of the directory", before, work)
+	work, frameCount := s.countWork(), fallback.cpu.frameCount-frameCount
+	if work.circuits-before.circuits != len(streams)+2 || work.deviceRequests-before.deviceRequests > 3*len(s.clients) || frameCount > 11*len(streams) {
+		t.Errorf("frame_count=%d, and the work went from %+v to %+v, expected one circuit and 11 frames for each stream, and 3 requests for each client", frameCount, before, work)
 	}
 }
 
@@ -144,10 +144,9 @@ func TestHostKeepsStreamsOfDeadIngress(t *testing.T) {
 // The clients' router returns while their idle streams wait to move, and every client then dials at once.
 func TestRouterReturnsDuringMove(t *testing.T) {
 	s, streams := newIdleScript(t)
-	announceLevel(s.findRouter(2), time.Millisecond, func() bool { return true })
 	before := s.countWork()
 	s.findRouter(1).crash(stateExited)
-	s.runFor(5 * time.Second)
+	s.runFor(protocol.MaxBackgroundDelay / 2)
 	s.findRouter(1).restart()
 	var requests []*transfer
 	for _, client := range s.clients {

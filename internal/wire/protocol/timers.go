@@ -31,8 +31,8 @@ const (
 	// ExitedResumeTimeout replaces ResumeTimeout when the client's end closed or reset its connection.
 	ExitedResumeTimeout = 10 * time.Second
 
-	// IdleMoveTimeout is how long after the last sign of its former ingress a client may leave an idle stream there.
-	IdleMoveTimeout = 15 * time.Second
+	// IdleMoveTimeout is the longest wait of an idle stream's resumption for spare capacity at its new ingress.
+	IdleMoveTimeout = 20 * time.Second
 
 	// AuditInterval is the longest time between two audits of one ingress by one listener.
 	AuditInterval = 20 * time.Second

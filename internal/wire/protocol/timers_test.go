@@ -20,7 +20,7 @@ func TestTimerInequalities(t *testing.T) {
 		{"a closed circuit is gone everywhere within 60 s", AuditTimeout + CloseTimeout, time.Minute},
 		{"a vanished client is reported within 30 s", ResumeTimeout + 2*HeartbeatInterval, 30 * time.Second},
 		{"an idle device notices a silent ingress before its hosts give up", DeviceKeepalive + KeepaliveGrace, ResumeTimeout},
-		{"an idle stream moves before a live former ingress has its host reset it", IdleMoveTimeout + KeepaliveGrace, ResumeTimeout},
+		{"an idle stream moves before its host gives up a dead ingress", DeviceKeepalive + KeepaliveGrace + IdleMoveTimeout, AuditTimeout},
 		{"an exited client is reported sooner than a silent one", ExitedResumeTimeout, ResumeTimeout},
 		{"a host confirms its keys several times before they expire", 4 * KeySetRefreshInterval, KeySetLifetime},
 	} {
