@@ -200,12 +200,12 @@ func (s *routerSelector) selectFirstIngress(now clock.Instant, best *Attachment)
 
 // needsStandby reports whether a connection to r would give the device the standby that it lacks.
 func (s *routerSelector) needsStandby(r *router) bool {
-	return s.standby == nil && s.ingress != nil && r.roundTrip != 0 && s.machine.hasToken()
+	return s.standby == nil && s.ingress != nil && r.isOnLAN() && s.machine.hasToken()
 }
 
 // selectStandby keeps a router that holds the session through an outage, in which no other could get it.
 func (s *routerSelector) selectStandby(now clock.Instant) *Attachment {
-	isEligible := func(a *Attachment) bool { return a != s.ingress && !a.isDismissed(now) }
+	isEligible := func(a *Attachment) bool { return a != s.ingress && a.router.isOnLAN() && !a.isDismissed(now) }
 	return cmp.Or(
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.isHealthy(now) }),
 		s.findAttachment(func(a *Attachment) bool { return isEligible(a) && a.tokenSerial != 0 }))
