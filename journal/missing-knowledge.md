@@ -55,6 +55,9 @@ After a fire all survivors have the same one, and nothing is multiplied. A contr
 
 The first version took an absent digest for "different". `TestFailuresAreNotMultiplied` then counted 3,000 requests for 1,000 calls, which is what old controllers would have got.
 
+Seed 49982 showed a hole. For a second or two after a cut, a controller still claims the routers that it has lost, so its digest equals the others'. If a host restarted just then, the ingress got
+the old listener, saw no other opinion, and never asked again. A ticket in use that lacks an announced listener is now asked for at each heartbeat, for at most 7 s, and so is one that is dialed with no reachable listener.
+
 ## Denials
 
 One table at each router holds subjects from notices, and refusals from answers. An allow counts only if its index is not below a matching entry. The table is fair among

@@ -60,6 +60,10 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 	cached := t.findUsableTicket(client, t.tickets.byName[request.Service])
 	if cached != nil && !request.SkipCache && !t.isCacheOff {
 		if t.canOffer(cached, binding) {
+			// The controller that answered last may not have noticed by then that it lacks some routers' reports.
+			if t.findBestRank(cached) >= unreachableRank {
+				t.tickets.requestAlternatives(now, cached)
+			}
 			reply(t.newOffer(now, client, cached), nil)
 			return
 		}

@@ -23,6 +23,8 @@ const (
 	ticketRetention = 5 * time.Minute
 	// inUseDuration is how long after its last dial a ticket counts as in use.
 	inUseDuration = time.Minute
+	// announcementTimeout is how long a controller may answer as if it heard a router that it has lost.
+	announcementTimeout = protocol.CloseTimeout + 2*protocol.HeartbeatInterval
 )
 
 // service is the cached ticket of one service. Times in ms are cluster time.
@@ -83,6 +85,8 @@ type ticketCache struct {
 	byID      ordered.Map[ids.Service, *service]
 	byName    map[string]*service
 	refreshes *controllers.Batcher[*service]
+	// unconfirmed holds the tickets that lacked an announced listener, until an answer matches the announcement.
+	unconfirmed ordered.Map[*service, *service]
 	// uncachedChangeAt is when a controller last announced the listeners of a service that byID lacked.
 	uncachedChangeAt clock.Instant
 	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
@@ -97,6 +101,7 @@ func newTicketCache(pool *controllers.Pool, listeners listenerTable) *ticketCach
 		IsOvertaken:  (*service).isOvertaken,
 		IsIncomplete: c.isIncomplete,
 	})
+	pool.RunAtHeartbeat(c.retryUnconfirmed)
 	return c
 }
 
@@ -225,7 +230,11 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 			continue
 		}
 		cached.announcedDigest, cached.announcedAt = change.PresenceDigest, now
-		switch isUsable, hasNews := c.listeners.applyAnnouncement(now, cached, change); {
+		isUsable, hasNews := c.listeners.applyAnnouncement(now, cached, change)
+		if hasNews {
+			c.unconfirmed.Set(cached, cached)
+		}
+		switch {
 		case cached.presenceDigest == change.PresenceDigest && !hasNews:
 		case !isUsable || hasNews && cached.isInUse(now):
 			outdated = append(outdated, cached)
@@ -234,6 +243,18 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 		}
 	}
 	c.refreshAll(now, now, outdated)
+}
+
+// retryUnconfirmed covers a controller that answered before it noticed the loss of a router, when no other seemed to know more.
+func (c *ticketCache) retryUnconfirmed(now clock.Instant) {
+	for _, cached := range c.unconfirmed.CloneValues() {
+		switch age := now.Sub(cached.announcedAt); {
+		case cached.presenceDigest == cached.announcedDigest || age >= announcementTimeout:
+			c.unconfirmed.Delete(cached)
+		case age >= protocol.HeartbeatInterval/2 && cached.isInUse(now):
+			c.refreshes.Add(cached, now)
+		}
+	}
 }
 
 // recheck asks again for the tickets that changes may have revoked. Its lists are ascending.

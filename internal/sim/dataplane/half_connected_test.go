@@ -47,6 +47,21 @@ func TestRestartedHostIsFoundBehindHalfConnectedController(t *testing.T) {
 	})
 }
 
+// When the ingress first asks, the controller has not yet noticed that it no longer hears the host's routers.
+func TestHostThatRestartsJustAfterControllersCutIsFound(t *testing.T) {
+	for delay := 100 * time.Millisecond; delay < time.Second; delay += 200 * time.Millisecond {
+		s := newScript(t)
+		s.expectRequest(time.Second)
+		s.cutNearestController(3, 4)
+		s.runFor(delay)
+		restartProcess(s.host.process)
+		// Early data would end in OUTCOME_UNKNOWN, since the former process may have received it.
+		started := s.client.dial("alpha", pattern{replySize: 64})
+		s.waitUntil("the restarted host answers", 4*time.Second, func() bool { return started.client.hasReadEOF })
+		s.expectRequests(3, 200*time.Millisecond)
+	}
+}
+
 func TestRestartedControllerEmptiesNoTicket(t *testing.T) {
 	s := newScript(t)
 	opened := s.openStream(idlePattern)
