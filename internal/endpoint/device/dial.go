@@ -38,6 +38,8 @@ type dial struct {
 	// done is nil once the dial has ended.
 	done    func(*Channel, error)
 	channel *Channel
+	// isLeaving says that channel should end as soon as an offer has another listener.
+	isLeaving bool
 	// timer runs while channel is unanswered.
 	timer clock.Timer
 	// excluded holds the listeners that have failed this dial. awaitsOffer says that they all have, or that the ingress must answer first.
@@ -215,7 +217,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	}
 	channel.stream = stream
 	channel.remote = t.addStream(listener)
-	d.channel = channel
+	d.channel, d.isLeaving = channel, false
 	ingress := m.selection.ingress
 	ingress.presentToken()
 	if t.isOutranked(listener) {
@@ -240,13 +242,17 @@ func (d *dial) handleTimeout(now clock.Instant) {
 	}
 }
 
-// leaveListener ends an unanswered open if the service has another listener.
+// leaveListener ends an unanswered open if the service has another listener, now or in a later offer.
 func (d *dial) leaveListener(now clock.Instant) {
-	if c := d.channel; !c.stream.IsAnswered() {
-		d.err = c.remote.newSilenceError()
-		if c.remote.hasAlternative(now, d.excluded) {
-			c.stream.Fail(now, d.err)
-		}
+	c, t := d.channel, d.target
+	if c.stream.IsAnswered() {
+		return
+	}
+	d.err, d.isLeaving = c.remote.newSilenceError(), true
+	if c.remote.hasAlternative(now, d.excluded) {
+		c.stream.Fail(now, d.err)
+	} else if t.offered == nil && !t.retry.isPending && t.machine.canOpen() {
+		t.resolve(now, false)
 	}
 }
 

@@ -42,6 +42,9 @@ func (m *Machine) handleReachability(now clock.Instant, a *Attachment, notice *w
 			for _, waiting := range t.remotes.Select(func(r *remote) bool { return !t.isUnreachable(r.binding) && r.absentAt != 0 }) {
 				waiting.retry.reset()
 			}
+			for _, c := range a.channels.Select(func(c *Channel) bool { return c.remote.target == t && c.dial != nil && c.dial.isLeaving }) {
+				c.dial.leaveListener(now)
+			}
 		}
 	}
 	m.invalidate(now)
@@ -59,8 +62,11 @@ func (t *target) setReachability(now clock.Instant, a *Attachment, notice *wirev
 		switch binding := c.remote.binding; {
 		case c.attachment != a:
 		case slices.Contains(returned, uint64(binding)):
+			if c.dial != nil {
+				c.dial.isLeaving = false
+			}
 			c.stream.Retransmit(now)
-		case c.dial != nil && len(c.dial.EarlyData) == 0 && t.isUnreachable(binding):
+		case c.dial != nil && (c.dial.isLeaving || len(c.dial.EarlyData) == 0) && t.isUnreachable(binding):
 			c.dial.leaveListener(now)
 		}
 	}

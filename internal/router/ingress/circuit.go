@@ -109,6 +109,9 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	}
 	if target.monitor.state != listenerReachable && flags&protocol.FlagBackground == 0 {
 		t.warnClient(source.client, target)
+		if channel.IsOpen && !source.isRouted && target.monitor.state >= listenerCutOff {
+			source.reportRouteFailure(int(protocol.RouteBoth))
+		}
 	}
 	if channel.Route == protocol.RouteLearned && target.learnedPath.Len() > 0 {
 		t.sendOnRoute(now, source, kind, flags, &route{path: target.learnedPath}, &route{}, segment)

@@ -77,7 +77,7 @@ func (t *Ingress) useDirectLinks(now clock.Instant, entry *routeEntry) {
 		} else if err == nil && entry.findPath(path) < 0 {
 			delete(t.direct.attempts, egress)
 			entry.routes[index] = route{path: path, roundTrip: roundTrip, displaced: &current}
-			t.announceEntry(now, entry)
+			t.handleRouteChange(now, entry, true)
 			// The request is repeated until a controller answers, and so ends the use of the link.
 			t.routeRefreshes.Add(entry, now)
 		}
@@ -107,7 +107,7 @@ func (t *Ingress) restoreDisplacedRoutes(now clock.Instant, peer ids.Router) {
 		for index, current := range entry.routes {
 			if current.displaced != nil && current.path.Destination() == peer {
 				entry.routes[index] = *current.displaced
-				t.announceEntry(now, entry)
+				t.handleRouteChange(now, entry, true)
 				t.routeRefreshes.Add(entry, now)
 			}
 		}

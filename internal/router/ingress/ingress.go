@@ -115,9 +115,11 @@ func (t *Ingress) sweep(now clock.Instant) {
 		known.removeExpiredLoad(now)
 	}
 	for _, entry := range t.routeEntries.Values() {
+		t.announceEntry(now, entry)
 		// A controller that was late with news of a link has left the entry without one of its egresses.
 		isLate := !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval
-		if isLate || entry.hasDetour() && now.Sub(t.linksSettleAt) < sweepInterval {
+		if isLate || entry.hasDetour() && now.Sub(t.linksSettleAt) < sweepInterval || entry.reviewAt != 0 && now >= entry.reviewAt {
+			entry.reviewAt = 0
 			t.routeRefreshes.Add(entry, now)
 		}
 	}

@@ -52,9 +52,8 @@ type listenerMonitor struct {
 	absentAt    [2]clock.Instant
 	marginShift uint8
 	penalizedAt clock.Instant
-	// needsProbe says that the listener may have failed with a link of this router. heldOpens wait for the result.
-	needsProbe bool
-	heldOpens  []heldOpen
+	// heldOpens wait for the result of a probe.
+	heldOpens []heldOpen
 }
 
 // heldOpen names an entry of Client.waitingOpens.
@@ -100,7 +99,7 @@ func (t *Ingress) probeListener(now clock.Instant, target *listener) {
 		t.useDirectLinks(now, target.routes)
 	}
 	t.sendOnEachPath(now, protocol.FlagUrgent, target, t.newProbe())
-	if monitor.state < listenerCutOff {
+	if monitor.state < listenerCutOff && !target.isRetained {
 		for index, current := range target.routes.routes {
 			t.probeRoute(now, target.routes, index)
 			if current.path.Len() > 2 && current.firstHopAnsweredAt < monitor.firstProbeAt {
@@ -125,10 +124,8 @@ func (t *Ingress) checkListener(now clock.Instant, target *listener) {
 		t.probeListener(now, target)
 		return
 	}
-	if monitor.state == listenerReachable {
-		for _, peer := range t.links.TakeSilentPeers(now) {
-			t.suspectListenersBehind(now, peer)
-		}
+	if monitor.state == listenerReachable && t.links.MarkSilentLinks(now) {
+		t.suspectEgresses(now, monitor.firstProbeAt)
 	}
 	t.setReachability(now, target, max(monitor.state, t.classifySilence(now, target)))
 	closeAt, reason := target.findCloseDeadline()
@@ -145,7 +142,7 @@ func (t *Ingress) checkListener(now clock.Instant, target *listener) {
 	if !target.isOffline() || isAwaited || now.Add(maxProbeInterval) >= closeAt && now.Sub(monitor.lastProbeAt) >= time.Second {
 		t.probeListener(now, target)
 	}
-	interval := max(target.computeProbeTimeout(now), min(silence/4, maxProbeInterval))
+	interval := max(target.computeProbeTimeout(now), min(silence/2, maxProbeInterval))
 	t.Timers.Schedule(&monitor.timer, min(now.Add(interval), closeAt))
 }
 
@@ -165,7 +162,11 @@ func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 
 // classifySilence explains an overdue probe. A silent egress counts only if the first transit router of some route answers.
 func (t *Ingress) classifySilence(now clock.Instant, target *listener) reachability {
-	state, hasWorkingLink := listenerExited, false
+	state, hasWorkingLink, unexplained := listenerExited, false, listenerSilent
+	if target.isRetained {
+		// A controller has found every egress lost.
+		unexplained = listenerCutOff
+	}
 	for index := range target.routes.routes {
 		current := &target.routes.routes[index]
 		switch {
@@ -176,11 +177,11 @@ func (t *Ingress) classifySilence(now clock.Instant, target *listener) reachabil
 			state = listenerCutOff
 			hasWorkingLink = hasWorkingLink || current.firstHopAnsweredAt >= target.monitor.firstProbeAt
 		default:
-			return listenerSilent
+			return unexplained
 		}
 	}
 	if !hasWorkingLink {
-		return listenerSilent
+		return unexplained
 	}
 	return state
 }
@@ -208,7 +209,7 @@ func (t *Ingress) recordArrival(now clock.Instant, source *listener, path protoc
 		source.routes.routes[index].receivedAt = now
 		source.routes.routes[index].downUntil = 0
 	}
-	if monitor.firstProbeAt != 0 && !monitor.needsProbe && !source.isRetained && monitor.state <= listenerSilent {
+	if monitor.firstProbeAt != 0 && len(monitor.heldOpens) == 0 && !source.isRetained && monitor.state <= listenerSilent {
 		if now.Sub(monitor.penalizedAt) >= marginPenaltyTTL {
 			monitor.marginShift = 0
 		}
@@ -216,6 +217,7 @@ func (t *Ingress) recordArrival(now clock.Instant, source *listener, path protoc
 		monitor.penalizedAt = now
 	}
 	source.isRetained = false
+	t.clearSuspicion(now, source.routes)
 	monitor.firstProbeAt, monitor.lastProbeAt = 0, 0
 	t.Timers.Cancel(&monitor.timer)
 	t.setReachability(now, source, listenerReachable)
@@ -239,7 +241,7 @@ func (t *Ingress) setReachability(now clock.Instant, target *listener, state rea
 
 // shouldHoldOpen reports whether early data must wait for a probe, so that it can still go to another listener.
 func (t *Ingress) shouldHoldOpen(target *listener) bool {
-	return target.monitor.needsProbe && slices.ContainsFunc(target.service.listeners, func(other *listener) bool {
+	return target.routes.isSuspect && slices.ContainsFunc(target.service.listeners, func(other *listener) bool {
 		return other != target && t.rankListener(other) < unreachableRank
 	})
 }
@@ -252,7 +254,7 @@ func (t *Ingress) holdOpen(now clock.Instant, client *Client, target *listener, 
 
 func (t *Ingress) releaseOpens(now clock.Instant, target *listener) {
 	held := target.monitor.heldOpens
-	target.monitor.heldOpens, target.monitor.needsProbe = nil, false
+	target.monitor.heldOpens = nil
 	for _, each := range held {
 		if open := each.client.takeWaitingOpen(each.channel); open != nil {
 			t.handleOpen(now, each.client, open.flags, &open.header, open.segment)

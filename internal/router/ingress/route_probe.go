@@ -93,6 +93,7 @@ func (t *Ingress) handleRouteAnswer(now clock.Instant, sequence uint64, path pro
 // checkRouteTimeouts is the entry's timer. It fails a route that stayed silent while the other
 // delivered. If both are silent the egresses are the likely cause.
 func (t *Ingress) checkRouteTimeouts(now clock.Instant, entry *routeEntry) {
+	t.checkSuspicion(now, entry)
 	for index := range entry.routes {
 		probed := &entry.routes[index]
 		switch sentAt, slowAnswerCount := probed.probe.sentAt, probed.probe.slowAnswerCount; {
@@ -139,22 +140,6 @@ func (t *Ingress) steerCircuit(now clock.Instant, source *circuit, index int) {
 
 // isMuchSlower reports whether users would notice the difference between two round trips.
 func isMuchSlower(roundTrip, other time.Duration) bool { return roundTrip > other*3/2+answerMargin/4 }
-
-// suspectListenersBehind follows the silence of the link to peer. A listener that has no
-// other route of a similar length is near that router, and may have failed with it.
-func (t *Ingress) suspectListenersBehind(now clock.Instant, peer ids.Router) {
-	for _, entry := range t.routeEntries.Values() {
-		for index := range entry.routes {
-			first, other := &entry.routes[index], &entry.routes[1-index]
-			hasSimilarRoute := other.isUsable(now) && !isMuchSlower(other.roundTrip, first.roundTrip)
-			if first.path.Len() > 1 && first.path.At(1) == peer && !hasSimilarRoute {
-				for _, user := range entry.users.Values() {
-					user.monitor.needsProbe = user.monitor.state == listenerReachable
-				}
-			}
-		}
-	}
-}
 
 func (c *circuit) reportRouteFailure(index int) {
 	c.client.conn.SendMessage(protocol.Flow{}, protocol.FlagUrgent, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_RouteFailed{

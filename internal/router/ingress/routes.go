@@ -18,6 +18,8 @@ const (
 	maxRouteBatchSize = 256
 	// downTime is how long evidence of a failure keeps segments off a route that delivers nothing.
 	downTime = 3 * time.Second
+	// routeReviewDelay follows a new route. Its links may be new too, and first measured while many routers connected at once.
+	routeReviewDelay = 10 * time.Second
 )
 
 // routeKey is a listener's egresses, ascending. The second may be 0.
@@ -61,6 +63,12 @@ type routeEntry struct {
 	timer clock.Timer
 	// requestedAt is when a replacement was last asked for.
 	requestedAt clock.Instant
+	// reviewAt is when routes that are new are asked for again, or 0.
+	reviewAt clock.Instant
+	// isUnannounced says that a failed route has changed, and that the listeners hear of it from nextAnnounceAt on.
+	isUnannounced  bool
+	nextAnnounceAt clock.Instant
+	suspicion
 	// leastRoundTrips is the least sum of both round trips that the entry has had, or 0.
 	leastRoundTrips time.Duration
 }
@@ -225,6 +233,10 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 	if len(added) == 0 {
 		return
 	}
+	// A listener whose routes all work learns of better ones from its next audit.
+	hasFailure := slices.ContainsFunc(entry.routes[:], func(current route) bool {
+		return !current.isUsable(now) || current.downUntil > current.receivedAt || current.isLastResort(now)
+	})
 	replaceWhere := func(matches func(current *route, replacement route) bool) {
 		for index := range entry.routes {
 			found := slices.IndexFunc(added, func(replacement route) bool { return matches(&entry.routes[index], replacement) })
@@ -245,14 +257,31 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 	// replaces it: that controller may see less of the network than this router reaches.
 	replaceWhere(func(current *route, _ route) bool { return !current.isUsable(now) })
 	replaceWhere(func(*route, route) bool { return true })
-	t.announceEntry(now, entry)
+	entry.reviewAt = now.Add(routeReviewDelay)
+	t.handleRouteChange(now, entry, hasFailure)
 }
 
-func (t *Ingress) announceEntry(now clock.Instant, entry *routeEntry) {
+func (t *Ingress) handleRouteChange(now clock.Instant, entry *routeEntry, shouldAnnounce bool) {
+	entry.isUnannounced = entry.isUnannounced || shouldAnnounce
+	t.announceEntry(now, entry)
 	for _, user := range entry.users.Values() {
-		t.announceRoutes(now, user)
 		if !user.isOffline() {
 			t.reprobeListener(now, user)
+		}
+	}
+}
+
+// announceEntry tells the entry's listeners of its routes at most once a sweepInterval, because lateness
+// makes links flap, and a message for each listener would add to it. The sweep sends the last change.
+func (t *Ingress) announceEntry(now clock.Instant, entry *routeEntry) {
+	if !entry.isUnannounced || now < entry.nextAnnounceAt {
+		return
+	}
+	entry.isUnannounced = false
+	for _, user := range entry.users.Values() {
+		if user.circuitCount > 0 && !user.isRetained {
+			entry.nextAnnounceAt = now.Add(sweepInterval)
+			t.announceRoutes(now, user)
 		}
 	}
 }
@@ -283,7 +312,10 @@ func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 // failRoute keeps segments off a route, and asks for a replacement.
 func (t *Ingress) failRoute(now clock.Instant, entry *routeEntry, index int) {
 	entry.routes[index].downUntil = now.Add(downTime)
-	t.requestRoutes(now, entry)
+	// New routes to suspect egresses would restart the probes that test them, and are wasted if they have failed.
+	if entry.noticeDueAt == 0 || !entry.routes[1-index].isUsable(now) {
+		t.requestRoutes(now, entry)
+	}
 }
 
 // requestRoutes asks at most once a heartbeat.
@@ -340,7 +372,8 @@ func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 		}
 	} else {
 		t.links.ProbeLinks(now)
-		t.suspectListenersBehind(now, hop.To)
+		t.links.MarkSilentLinks(now)
+		t.suspectEgresses(now, 0)
 		t.restoreDisplacedRoutes(now, hop.To)
 		t.failHop(now, hop)
 	}

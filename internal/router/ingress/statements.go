@@ -3,6 +3,7 @@ package ingress
 import (
 	"bytes"
 
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -18,6 +19,8 @@ const maxProbeOverhead = 32
 type serviceStatement struct {
 	encoded []byte
 	index   uint64
+	// destinations is the token.HashDestinations of its addresses and ports.
+	destinations []byte
 	// requestID is that of the probes that carry it, or 0 if there is none.
 	requestID uint64
 }
@@ -29,10 +32,23 @@ func (t *Ingress) storeServiceStatement(now clock.Instant, cached *service, inde
 	if !fitsFrame || index < cached.statement.index || bytes.Equal(encoded, cached.statement.encoded) {
 		return
 	}
-	t.lastRequestID++
-	cached.statement = serviceStatement{encoded: encoded, index: index, requestID: t.lastRequestID}
-	for _, target := range cached.listeners {
-		t.announceStatements(now, target, nil)
+	signed, err := token.ParseSigned(encoded)
+	content := new(wirev1.ServiceStatement)
+	if err != nil || content.UnmarshalVT(signed.Content) != nil {
+		return
+	}
+	held, destinations := &cached.statement, token.HashDestinations(content.Addresses, content.Ports)
+	isChanged := held.requestID == 0 || !bytes.Equal(destinations, held.destinations)
+	held.encoded, held.index, held.destinations = encoded, index, destinations
+	// Every answer may bring a new signature. One that only extends the same ranges travels with the next open or audit.
+	if isChanged || len(content.Addresses)+len(content.Ports) > 0 {
+		t.lastRequestID++
+		held.requestID = t.lastRequestID
+	}
+	if isChanged {
+		for _, target := range cached.listeners {
+			t.announceStatements(now, target, nil)
+		}
 	}
 }
 

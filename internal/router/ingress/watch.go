@@ -134,6 +134,9 @@ func (t *Ingress) handleListingChange(now clock.Instant, target *listener) {
 	} else if target.offlineAt = now; target.circuitCount > 0 && target.monitor.firstProbeAt == 0 {
 		// It may be draining, or gone.
 		t.probeListener(now, target)
+	} else if target.isRetained && target.monitor.firstProbeAt != 0 && target.monitor.state < listenerCutOff {
+		// The margin of earlier false alarms no longer applies.
+		t.Timers.ScheduleBy(&target.monitor.timer, max(now, target.monitor.firstProbeAt.Add(target.routes.findLongestRoundTrip()+answerMargin)))
 	}
 	if watch := t.watches.Get(target.service.id); watch != nil {
 		delete(watch.missingAt, target.binding)

@@ -52,8 +52,8 @@ type Link struct {
 	sampleFrom clock.Instant
 	// slowSampleCount counts the samples in a row that were far above roundTrip.
 	slowSampleCount int
-	// silenceTakenAt is when TakeSilentPeers last returned the link.
-	silenceTakenAt clock.Instant
+	// markedSilentAt is when MarkSilentLinks last marked the link.
+	markedSilentAt clock.Instant
 	// isUp and roundTrip are the values that the controllers were told.
 	isUp      bool
 	roundTrip time.Duration

@@ -5,6 +5,8 @@ package link
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -112,16 +114,27 @@ func (t *Table) Remove(now clock.Instant, link *Link) {
 // HasLink reports whether there is a connection to peer.
 func (t *Table) HasLink(peer ids.Router) bool { return t.links.Has(peer) }
 
-// TakeSilentPeers returns the peers whose answer to a probe is late, once for each silence.
-func (t *Table) TakeSilentPeers(now clock.Instant) (peers []ids.Router) {
+// MarkSilentLinks marks the links whose answer to a probe is late, and reports whether any is new.
+func (t *Table) MarkSilentLinks(now clock.Instant) (hasNewSilence bool) {
 	for _, link := range t.links.Values() {
 		heardAt := link.conn.LastReceived()
-		if heardAt < link.probedAt && link.silenceTakenAt <= heardAt && now.Sub(link.probedAt) >= link.detector.Latency.Timeout(silenceMargin) {
-			link.silenceTakenAt = now
-			peers = append(peers, link.peer)
+		if heardAt < link.probedAt && link.markedSilentAt <= heardAt && now.Sub(link.probedAt) >= link.detector.Latency.Timeout(silenceMargin) {
+			link.markedSilentAt = now
+			hasNewSilence = true
 		}
 	}
-	return peers
+	return hasNewSilence
+}
+
+// FindLeastUplinkRoundTrip covers the links to transit routers that are up, are not marked as silent, and were heard at or after since.
+func (t *Table) FindLeastUplinkRoundTrip(since clock.Instant) time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for _, link := range t.links.Values() {
+		if link.isUp && t.peers[link.peer].GetTransit() && link.conn.LastReceived() >= max(since, link.markedSilentAt) {
+			least = min(least, link.roundTrip)
+		}
+	}
+	return least
 }
 
 // Receive handles a frame from link, and closes the link if the frame is invalid.

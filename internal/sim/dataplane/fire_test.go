@@ -323,3 +323,28 @@ func TestRouteThatIsSlowButAliveIsReplaced(t *testing.T) {
 		t.Errorf("path = %v, expected one without %s", path, slow.name)
 	}
 }
+
+func TestLossOfOneTransitRouterDelaysNoLaterDial(t *testing.T) {
+	for name, lost := range map[string][]int{"one nearby router": {5}, "the other": {6}, "both": {5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFireScript(t)
+			f.crash(f.listRouters(lost...)...)
+			f.runFor(10 * time.Second)
+			// A probe before the open would double the 80 ms of a route through the other region.
+			f.expectRequest(map[int]time.Duration{1: 15 * time.Millisecond, 2: 100 * time.Millisecond}[len(lost)])
+		})
+	}
+}
+
+func TestDialLeavesDeadListenerAlthoughItsOfferIsGone(t *testing.T) {
+	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 20 * time.Millisecond {
+		f := newFireScript(t)
+		f.burnDataCenter()
+		first := f.client.dial("alpha", requestPattern)
+		f.runFor(delay)
+		second := f.client.dial("alpha", requestPattern)
+		f.waitUntil(fmt.Sprint("both dials have ended with delay=", delay), 400*time.Millisecond, func() bool {
+			return (first.dialError != nil || first.client.hasReadEOF) && (second.dialError != nil || second.client.hasReadEOF)
+		})
+	}
+}
