@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// startRegionalCluster follows the deployment guide: five controllers in three regions, transitCounts
+// transit routers in each, a site with two routers in the east, and two hosting routers in the central region.
+func startRegionalCluster(t *testing.T, transitCounts map[string]int) *cluster {
+	t.Helper()
+	c := newCluster(t)
+	c.AdminIdentity = c.resolvePath("cluster/admin.pem")
+	arguments := []string{"cluster", "init", "--out", c.resolvePath("cluster")}
+	for index, region := range []string{"east", "east", "east", "central", "west"} {
+		added := &node{Name: fmt.Sprint("c", index+1), Region: region, API: c.ports.NextAddress()}
+		added.Command = []string{binaryPath, "controller", "run", "--config", c.resolvePath("cluster/" + added.Name + "/controller.yaml")}
+		arguments = append(arguments, "--member", strings.Join([]string{added.Name, region, added.API}, ","))
+		c.Controllers = append(c.Controllers, added)
+	}
+	runHoldfast(t, arguments...).requireExit(0)
+	for _, controller := range c.Controllers {
+		name := "cluster/" + controller.Name + "/controller.yaml"
+		content := regexp.MustCompile(`(?m)^metrics_listen:.*$`).ReplaceAllString(c.readFile(name), "") + "\nmetrics_listen: \"off\"\n"
+		requireNoError(t, os.WriteFile(c.resolvePath(name), []byte(content), 0o600))
+	}
+	c.startNodes(c.Controllers...)
+	c.waitForQuorum(c.Controllers...)
+	for _, region := range []string{"east", "central", "west"} {
+		for index := range transitCounts[region] {
+			c.Routers = append(c.Routers, &node{Name: fmt.Sprintf("transit-%s-%d", region, index+1), Region: region, Transit: true})
+		}
+	}
+	c.Routers = append(c.Routers, &node{Name: "site-1", Region: "east"}, &node{Name: "site-2", Region: "east"},
+		&node{Name: "hosting-1", Region: "central"}, &node{Name: "hosting-2", Region: "central"})
+	for _, router := range c.Routers {
+		c.applyManifest(fmt.Sprintf("kind: Router\nname: %s\nregion: %s\ntransit: %t\n", router.Name, router.Region, router.Transit)).requireExit(0)
+		token := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--for", router.Name)).Token
+		runHoldfast(t, "router", "init", "--token", token, "--out", c.resolvePath(router.Name), "--address", c.ports.NextAddress()).requireExit(0)
+		router.Command = []string{binaryPath, "router", "run", "--config", c.resolvePath(router.Name + "/router.yaml")}
+	}
+	c.startNodes(c.Routers...)
+	c.applyManifest("kind: Policy\nname: routers\naction: use_router\nidentities: {all: true}\nrouters: {all: true}\n").requireExit(0)
+	c.applyBaseManifest()
+	return c
+}
+
+// TestRollingUpgrade needs the executable of the previous release in HOLDFAST_PREVIOUS_BINARY.
+// It is not parallel, because it changes binaryPath.
+func TestRollingUpgrade(t *testing.T) {
+	currentPath, previousPath := binaryPath, os.Getenv("HOLDFAST_PREVIOUS_BINARY")
+	if previousPath == "" {
+		t.Skip("HOLDFAST_PREVIOUS_BINARY is not set")
+	}
+	t.Cleanup(func() { binaryPath = currentPath })
+	for _, areRoutersFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("are_routers_first=", areRoutersFirst), func(t *testing.T) {
+			binaryPath = previousPath
+			c := startRegionalCluster(t, map[string]int{"east": 8, "central": 2, "west": 2})
+			target := startEchoServer(t, "127.0.0.1:0").Addr().String()
+			var workloads []*workload
+			// Hosts and proxies of both releases run throughout, and never restart.
+			for index, path := range []string{previousPath, currentPath} {
+				binaryPath = path
+				c.startHost(target, "--router", "hosting-1", "--router", "hosting-2", "--instance", fmt.Sprint("release-", index))
+			}
+			for _, path := range []string{previousPath, currentPath} {
+				binaryPath = path
+				address := c.startProxy("scanner", "--router", "site-1", "--router", "site-2")
+				waitForEcho(t, address)
+				for range 4 {
+					workloads = append(workloads, startStream(t, address), startWorkload(t, func(uint64) error { return checkEcho(address) }))
+				}
+			}
+			requireProgress := func(description string) {
+				for _, each := range workloads {
+					each.requireProgress(description)
+				}
+			}
+			upgradeNodes := func(nodes []*node) {
+				for _, upgraded := range nodes {
+					upgraded.stop()
+					requireProgress("traffic flows without " + upgraded.Name)
+					upgraded.Command[0] = currentPath
+					c.startNodes(upgraded)
+					c.waitForVoters(len(c.Controllers))
+					// A host or a device needs this long to return to a restarted router.
+					time.Sleep(3 * time.Second)
+				}
+			}
+			if areRoutersFirst {
+				upgradeNodes(c.Routers)
+			}
+			upgradeNodes(c.Controllers)
+			burned := slices.DeleteFunc(slices.Concat(c.Controllers, c.Routers), func(each *node) bool {
+				return each.Region != "east" || each.API == "" && !each.Transit
+			})
+			pauseNodes(burned...)
+			time.Sleep(8 * time.Second)
+			requireProgress("traffic flows without the east's data center")
+			resumeNodes(burned...)
+			c.waitForQuorum(c.Controllers...)
+			if !areRoutersFirst {
+				upgradeNodes(c.Routers)
+			}
+			requireProgress("no operation failed")
+			var successCount uint64
+			for _, each := range workloads {
+				successCount += each.successCount.Load()
+			}
+			t.Logf("success_count=%d", successCount)
+		})
+	}
+}
