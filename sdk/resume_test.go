@@ -29,23 +29,33 @@ func (c *cluster) expectRecovery(description string, elapsed time.Duration) {
 	}
 }
 
-// gapReader records the longest wait for data.
-type gapReader struct {
-	io.Reader
-	longestGap time.Duration
-}
-
-func (r *gapReader) Read(buffer []byte) (int, error) {
-	start := time.Now()
-	size, err := r.Reader.Read(buffer)
-	r.longestGap = max(r.longestGap, time.Since(start))
-	return size, err
+// expectStream reads expected and EOF, and returns the longest wait for data. Each wait has a timeout
+// and the whole has none, since that would assert a throughput.
+func (c *cluster) expectStream(conn *sdk.Conn, expected []byte) (longestGap time.Duration) {
+	c.Helper()
+	buffer := make([]byte, 64<<10)
+	for offset := 0; ; {
+		start := time.Now()
+		requireNoError(c, conn.SetDeadline(start.Add(testTimeout)))
+		size, err := conn.Read(buffer)
+		longestGap = max(longestGap, time.Since(start))
+		if !bytes.HasPrefix(expected[offset:], buffer[:size]) {
+			c.Fatalf("wrong data at offset=%d", offset)
+		}
+		if offset += size; err == io.EOF && offset == len(expected) {
+			return longestGap
+		} else if err != nil {
+			c.Fatalf("received %d of %d bytes, error=%v", offset, len(expected), err)
+		}
+	}
 }
 
 // TestStreamsSurviveFaults injects one fault while data flows in both directions
 // of one stream and another stream is idle.
 func TestStreamsSurviveFaults(t *testing.T) {
 	t.Parallel()
+	sent := make([]byte, 12<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
 	for name, inject := range map[string]func(*cluster, *sdk.Client, *sdk.Conn){
 		"ingress killed": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.killNode("edge-1") },
 		"ingress silent": func(c *cluster, _ *sdk.Client, _ *sdk.Conn) { c.addFault(faultnet.Cut, "edge-1", 0) },
@@ -85,21 +95,15 @@ func TestStreamsSurviveFaults(t *testing.T) {
 			requireNoError(t, device.Roam(c.newContext(), "edge-1"))
 			busy, idle := c.dialEcho(device), c.dialEcho(device)
 
-			sent := make([]byte, 12<<20)
-			_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
 			go func() {
 				_, _ = busy.Write(sent)
 				_ = busy.CloseWrite()
 			}()
 			c.expectData(busy, string(sent[:100_000]))
 			inject(c, device, busy)
-			reader := &gapReader{Reader: busy}
-			received, err := io.ReadAll(reader)
-			if err != nil || !bytes.Equal(received, sent[100_000:]) {
-				t.Fatalf("received %d of %d bytes, error=%v", len(received), len(sent)-100_000, err)
-			}
-			c.expectRecovery("longest gap of the busy stream", reader.longestGap)
+			c.expectRecovery("longest gap of the busy stream", c.expectStream(busy, sent[100_000:]))
 			start := time.Now()
+			requireNoError(t, idle.SetDeadline(start.Add(testTimeout)))
 			_, _ = idle.Write([]byte("still open"))
 			c.expectData(idle, "still open")
 			c.expectRecovery("first echo of the idle stream", time.Since(start))
