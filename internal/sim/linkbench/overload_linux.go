@@ -115,9 +115,9 @@ func newOverloadCommand() *cobra.Command {
 			}
 			debug.SetGCPercent(generatorGCPercent)
 			if options.node == herdNode {
-				return runMeasurement(command, &options, options.measureHerd)
+				return runMeasurement(command, &options.commonOptions, role(options.node), options.measureHerd)
 			}
-			return runMeasurement(command, &options, options.measureNode)
+			return runMeasurement(command, &options.commonOptions, role(options.node), options.measureNode)
 		},
 	}
 	options.addFlags(command)
@@ -148,8 +148,8 @@ func (o *overloadOptions) validate() error {
 }
 
 // runMeasurement prints YAML for the table format too, which is one figure per line.
-func runMeasurement[Result any](command *cobra.Command, o *overloadOptions, measure func(context.Context, *testbed.Testbed, role) (Result, error)) error {
-	results, err := measureCases(command, &o.commonOptions, []role{role(o.node)}, measure)
+func runMeasurement[Result any](command *cobra.Command, o *commonOptions, tested role, measure func(context.Context, *testbed.Testbed, role) (Result, error)) error {
+	results, err := measureCases(command, o, []role{tested}, measure)
 	if err != nil {
 		return err
 	}

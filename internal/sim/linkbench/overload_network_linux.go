@@ -70,8 +70,8 @@ func startRoleNetwork(ctx context.Context, bed *testbed.Testbed, executable stri
 	if n.Holdfast, err = testbed.StartHoldfast(ctx, executable, n.namespace, coreIP+":7443"); err != nil {
 		return nil, err
 	}
-	if err := n.startRouters(ctx); err != nil {
-		return nil, err
+	if err := n.startRouters(ctx); err != nil || n.serviceCount == 0 {
+		return n, err
 	}
 	return n, n.startHosts(ctx)
 }
@@ -88,7 +88,10 @@ func (n *roleNetwork) startNodes(kind role, start func(name string, index int) (
 		if kind == n.pinnedRole && index == 0 {
 			err = bench.StartPinned(n.pinnedCPUs, startNode)
 		} else {
+			// Otherwise the idle threads of many processes take the processors that the load needs.
+			n.bed.Environment = []string{fmt.Sprint("GOMAXPROCS=", 1+runtime.GOMAXPROCS(0)/(2*n.nodeCounts[kind]))}
 			err = startNode()
+			n.bed.Environment = nil
 		}
 		if err != nil {
 			return err
@@ -119,6 +122,9 @@ func (n *roleNetwork) startRouters(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	if manifest.Len() == 0 {
+		return nil
 	}
 	return n.Apply(ctx, manifest.String())
 }

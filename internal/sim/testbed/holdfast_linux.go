@@ -60,13 +60,18 @@ func (h *Holdfast) createObject(ctx context.Context, name, manifest string) (str
 	return h.runAdminCommand(ctx, "enrollment", "create", "--for", name)
 }
 
+// EnrollRouter creates a router that listens at address, and returns the directory with its router.yaml and credentials.pem.
+func (h *Holdfast) EnrollRouter(ctx context.Context, name, address string, isTransit bool) (string, error) {
+	token, err := h.createObject(ctx, name, fmt.Sprintf("- {kind: Router, name: %s, region: east, transit: %t}", name, isTransit))
+	if err == nil {
+		_, err = h.control.Run(ctx, h.executable, "router", "init", "--token", token, "--out", name, "--address", address)
+	}
+	return filepath.Join(h.control.testbed.Directory, name), err
+}
+
 // StartRouter enrolls and runs a router that listens at address.
 func (h *Holdfast) StartRouter(ctx context.Context, namespace *Namespace, name, address string, isTransit bool) (*Process, error) {
-	token, err := h.createObject(ctx, name, fmt.Sprintf("- {kind: Router, name: %s, region: east, transit: %t}", name, isTransit))
-	if err != nil {
-		return nil, err
-	}
-	if _, err := h.control.Run(ctx, h.executable, "router", "init", "--token", token, "--out", name, "--address", address); err != nil {
+	if _, err := h.EnrollRouter(ctx, name, address, isTransit); err != nil {
 		return nil, err
 	}
 	return namespace.Start(name, h.executable, "router", "run", "--config", name+"/router.yaml")

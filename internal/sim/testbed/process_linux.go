@@ -66,7 +66,7 @@ func (n *Namespace) newCommand(ctx context.Context, executable string, arguments
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Dir = n.testbed.Directory
 	// The environment is empty but for these, so that no proxy setting or identity file leaks in.
-	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + n.testbed.Directory}
+	command.Env = append([]string{"PATH=" + os.Getenv("PATH"), "HOME=" + n.testbed.Directory}, n.testbed.Environment...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }

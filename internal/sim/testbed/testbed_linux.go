@@ -20,6 +20,8 @@ type Testbed struct {
 	Directory string
 	// Processes lists every program that Start has run, in order.
 	Processes []*Process
+	// Environment holds more variables for the programs that start from now on.
+	Environment []string
 
 	// cleanups run in reverse order.
 	cleanups []func()
