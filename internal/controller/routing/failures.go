@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
@@ -19,7 +20,7 @@ const (
 	// neighbor of a failed router has closed its link.
 	suspicionTimeout = 2 * protocol.CloseTimeout
 	// hostReturnTimeout is how long a dial may usefully wait for a service that has lost its listeners.
-	hostReturnTimeout = protocol.ExitedResumeTimeout
+	hostReturnTimeout = 10 * time.Second
 )
 
 // failure is the evidence that a router has failed. A controller's own lost connection is no

@@ -48,8 +48,8 @@ type Channel struct {
 	tokenSerial uint32
 	// hasSentOpen and isAnswered describe this circuit.
 	hasSentOpen, isAnswered bool
-	// isQueued says that the circuit is an idle stream's, and that its unanswered open may wait for spare capacity at the ingress.
-	isQueued bool
+	// isQueued says that the unanswered open may wait for spare capacity at the ingress, and wasShed that the previous one was refused for want of it.
+	isQueued, wasShed bool
 	// mayHaveReachedHost is false only if the ingress refused every earlier circuit as unsent.
 	mayHaveReachedHost bool
 }
@@ -102,7 +102,7 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	c.attachedAt = now
 	c.overdueAt = 0
 	c.isAnswered = false
-	c.isQueued = c.isIdle()
+	c.isQueued = c.canWait()
 	if a.isSuspect {
 		a.expect(now)
 	}
@@ -176,21 +176,23 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 // HandleWrite implements endpoint.Owner.
 func (c *Channel) HandleWrite(now clock.Instant) {
 	c.writtenAt = now
-	if c.isQueued {
+	if c.isQueued && !c.wasShed {
 		c.requestCircuit()
 		c.machine().wakeBy(now)
 	}
 }
 
-// isIdle reports whether the stream had carried nothing for protocol.DeviceKeepalive when the previous ingress was last heard.
-func (c *Channel) isIdle() bool {
+// canWait reports whether a resumption belongs in the background class: the stream had carried nothing for
+// protocol.DeviceKeepalive when the previous ingress was last heard, or would otherwise be refused again and again.
+func (c *Channel) canWait() bool {
 	m := c.machine()
-	return c.dial == nil && m.config.IngressCheckInterval <= 0 && m.selection.leftAt.Sub(max(c.writtenAt, c.receivedAt)) >= protocol.DeviceKeepalive
+	isIdle := m.config.IngressCheckInterval <= 0 && m.selection.leftAt.Sub(max(c.writtenAt, c.receivedAt)) >= protocol.DeviceKeepalive
+	return c.dial == nil && (isIdle || c.wasShed)
 }
 
 // needsCircuit reports whether the stream has none through the ingress, or has data while its open waits for spare capacity.
 func (c *Channel) needsCircuit() bool {
-	return c.attachment != c.machine().selection.ingress || (c.isQueued && !c.isIdle())
+	return c.attachment != c.machine().selection.ingress || (c.isQueued && !c.canWait())
 }
 
 // HandleOverdue implements endpoint.Owner.
@@ -233,7 +235,7 @@ func (c *Channel) handleRouted(routed *wirev1.Routed) {
 
 func (c *Channel) handleSegment(now clock.Instant, route protocol.Route, flags protocol.Flags, segment []byte) {
 	if !c.isAnswered {
-		c.isAnswered, c.isQueued = true, false
+		c.isAnswered, c.isQueued, c.wasShed = true, false, false
 		c.lostAt = 0
 		c.roundTrip = max(now.Sub(c.attachedAt)-c.attachment.detector.Latency.Minimum(), time.Microsecond)
 		c.remote.recordAnswer()
@@ -310,7 +312,8 @@ func (c *Channel) handleClose(now clock.Instant, closed *wirev1.CloseChannel) {
 	isRefusedDial := isUnsent && c.dial != nil && !c.mayHaveReachedHost
 	if canResume && !isRefusedDial {
 		if !c.isAnswered {
-			c.remote.recordFailure(now, a, err)
+			c.remote.recordFailure(now, err)
+			c.wasShed = errors.Is(err, apierror.Overloaded)
 		}
 		c.handleLoss(now, err)
 		return

@@ -79,13 +79,11 @@ func (r *remote) recordAnswer() {
 	r.lossCause = nil
 }
 
-// recordFailure delays the next batch once, however many circuits of the last one fail at a.
-func (r *remote) recordFailure(now clock.Instant, a *Attachment, err error) {
-	m := r.target.machine
+// recordFailure delays the next batch once, however many circuits of the last one fail.
+func (r *remote) recordFailure(now clock.Instant, err error) {
 	if r.moving.Len() == 0 {
-		r.retry.postpone(m, now, err)
+		r.retry.postpone(r.target.machine, now, err)
 	}
-	r.retry.foregroundAt = max(r.retry.foregroundAt, now.Add(m.drawDuration(a.load.Delay(now), 1, 2)))
 }
 
 // failDetached resets the streams that have no circuit.

@@ -125,7 +125,8 @@ func (s *Server) Remove(now clock.Instant, device *Device, wasClosedByPeer bool)
 	device.conn.Close()
 	resumeTimeout := max(protocol.ResumeTimeout-now.Sub(device.conn.LastReceived()), protocol.HeartbeatInterval)
 	if wasClosedByPeer {
-		resumeTimeout = protocol.ExitedResumeTimeout
+		// A middlebox may have reset it, and the device may then wait for a saturated router.
+		resumeTimeout = protocol.ResumeTimeout
 	}
 	s.ingress.Detach(now, device.client, resumeTimeout)
 	if device.host != nil {

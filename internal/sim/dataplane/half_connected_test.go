@@ -9,7 +9,6 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
 // getNearestController returns the one that the client's routers prefer.
@@ -221,7 +220,7 @@ func TestUnhealthyHostGetsNoOpen(t *testing.T) {
 	for _, host := range s.hosts {
 		host.setHealthy(false)
 	}
-	s.runFor(protocol.ExitedResumeTimeout + time.Second)
+	s.runFor(11 * time.Second)
 	if refused := s.dialAndWait(s.client, requestPattern); !errors.Is(refused.dialError, apierror.NoTerminator) {
 		t.Errorf("dial error = %v with no healthy host, expected NO_TERMINATOR", refused.dialError)
 	}

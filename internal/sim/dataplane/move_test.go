@@ -123,6 +123,28 @@ func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 	}
 }
 
+// A middlebox resets every connection of a router, which then needs over 10 s for the resumptions.
+func TestStreamsOutlastResetAtSaturatedRouter(t *testing.T) {
+	s := newScript(t, func(s *script) {
+		for range 19 {
+			s.addDevice("", 1)
+		}
+	})
+	s.clients = s.clients[1:]
+	streams := s.openIdleStreams(60)
+	s.runFor(protocol.DeviceKeepalive)
+	s.findRouter(1).cpu.frameCost = 1300 * time.Microsecond
+	for _, client := range s.clients {
+		conn := client.connections[0]
+		conn.transmit(frame{kind: frameClose})
+		conn.peer.transmit(frame{kind: frameClose})
+	}
+	s.runFor(40 * time.Second)
+	if count := len(s.listSurvivors()); count != len(streams) {
+		t.Errorf("%d of %d streams are open, expected all", count, len(streams))
+	}
+}
+
 func TestHostKeepsStreamsOfDeadIngress(t *testing.T) {
 	for name, restartDelay := range map[string]time.Duration{"stays dead": time.Hour, "restarts": 4 * time.Second} {
 		t.Run(name, func(t *testing.T) {

@@ -28,8 +28,6 @@ const (
 	// ResumeTimeout is how long after the last sign of a client its host keeps
 	// a stream that has no circuit.
 	ResumeTimeout = 26 * time.Second
-	// ExitedResumeTimeout replaces ResumeTimeout when the client's end closed or reset its connection.
-	ExitedResumeTimeout = 10 * time.Second
 
 	// IdleMoveTimeout is the longest wait of an idle stream's resumption for spare capacity at its new ingress.
 	IdleMoveTimeout = 20 * time.Second

@@ -21,7 +21,7 @@ func TestTimerInequalities(t *testing.T) {
 		{"a vanished client is reported within 30 s", ResumeTimeout + 2*HeartbeatInterval, 30 * time.Second},
 		{"an idle device notices a silent ingress before its hosts give up", DeviceKeepalive + KeepaliveGrace, ResumeTimeout},
 		{"an idle stream moves before its host gives up a dead ingress", DeviceKeepalive + KeepaliveGrace + IdleMoveTimeout, AuditTimeout},
-		{"an exited client is reported sooner than a silent one", ExitedResumeTimeout, ResumeTimeout},
+		{"an idle stream moves before its host resets it after a closed connection", IdleMoveTimeout, ResumeTimeout},
 		{"a host confirms its keys several times before they expire", 4 * KeySetRefreshInterval, KeySetLifetime},
 	} {
 		if inequality.lesser >= inequality.greater {
