@@ -430,15 +430,15 @@ func TestReplyNeedsNoAcknowledgmentOfItsOwn(t *testing.T) {
 }
 
 func TestIdleCloseCrossesDeadRoute(t *testing.T) {
-	for isHurried, limit := range map[bool]time.Duration{false: 3 * time.Second, true: 300 * time.Millisecond} {
+	for needsImmediateAck, limit := range map[bool]time.Duration{false: 3 * time.Second, true: 300 * time.Millisecond} {
 		n := newNetwork(t, 1, Config{})
 		client, host := n.connect(DialOptions{})
 		n.setRouteDown(protocol.RouteFirst, true)
-		if client.Close(n.now); isHurried {
-			client.Hurry(n.now)
+		if client.Close(n.now); needsImmediateAck {
+			client.RequestImmediateAck(n.now)
 		}
 		if elapsed := n.runUntil(time.Minute, client.HasEnded); elapsed > limit || !host.HasEnded() || host.Err() != nil || client.Err() != nil {
-			t.Errorf("is_hurried=%t elapsed=%s errors = %v, %v", isHurried, elapsed, client.Err(), host.Err())
+			t.Errorf("needs_immediate_ack=%t elapsed=%s errors = %v, %v", needsImmediateAck, elapsed, client.Err(), host.Err())
 		}
 	}
 }

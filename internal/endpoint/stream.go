@@ -347,9 +347,9 @@ func (s *Stream) Err() error {
 // IsLingering reports whether Close was called and the stream has not yet ended.
 func (s *Stream) IsLingering() bool { return s.getStatus().IsClosed() && !s.HasEnded() }
 
-// Hurry makes a lingering stream end as soon as it can.
-func (s *Stream) Hurry(now clock.Instant) {
-	s.activate().Hurry(now)
+// RequestImmediateAck makes a lingering stream end as soon as it can.
+func (s *Stream) RequestImmediateAck(now clock.Instant) {
+	s.activate().RequestImmediateAck(now)
 	s.update(now)
 }
 

@@ -248,10 +248,6 @@ func (a *Attachment) handleWelcome(now clock.Instant, requestID uint64, welcome 
 		sample := min(now.Sub(a.pingedAt), 2*a.detector.Timeout(now))
 		a.detector.Latency.Observe(sample)
 		m.selection.recordRoundTrip(now, a.router, min(sample, a.router.roundTrip))
-		if a.requests.Len() == 0 {
-			m.config.Timers.Cancel(&a.timer)
-			a.scheduleTimer()
-		}
 	}
 	if a.state == stateHandshaking {
 		a.state = stateReady

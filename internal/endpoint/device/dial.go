@@ -233,7 +233,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 // handleTimeout makes new dials prefer other listeners. Early data waits, since the host may have it.
 func (d *dial) handleTimeout(now clock.Instant) {
 	if listener := d.target.findOffered(d.channel.remote.binding); listener != nil && !d.channel.stream.IsAnswered() {
-		listener.avoidedUntil = now.Add(settleTime)
+		listener.avoidedUntil = now.Add(holdDownInterval)
 	}
 	if len(d.EarlyData) == 0 {
 		d.leaveListener(now)

@@ -18,14 +18,14 @@ const (
 // isHealthy reports whether a counts toward the routers that the device needs.
 // A router that is in use may lose its controllers, because its cache still serves.
 func (a *Attachment) isHealthy(now clock.Instant) bool {
-	isSilent := a.isSuspect && (a.isAwaited || (a.channels.Len()+a.bindingCount > 0 && now >= a.suspectAt.Add(settleTime)))
+	isSilent := a.isSuspect && (a.isAwaited || (a.channels.Len()+a.bindingCount > 0 && now >= a.suspectAt.Add(holdDownInterval)))
 	return a.state == stateReady && !isSilent && !a.isDismissed(now) && a.isForwarding(now) && (a.hasController() || (a.isInUse() && !a.needsController))
 }
 
 // computeHealthDeadline returns the next time at which isHealthy may change with no input, or clock.Never.
 func (a *Attachment) computeHealthDeadline(now clock.Instant) clock.Instant {
 	deadline := clock.Never
-	for _, each := range [...]clock.Instant{a.suspectAt.Add(settleTime), a.computePongDeadline(), a.avoidedUntil, a.router.forbidden.backgroundAt} {
+	for _, each := range [...]clock.Instant{a.suspectAt.Add(holdDownInterval), a.computePongDeadline(), a.avoidedUntil, a.router.forbidden.backgroundAt} {
 		if each > now {
 			deadline = min(deadline, each)
 		}

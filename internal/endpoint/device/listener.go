@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
@@ -12,6 +13,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
+
+// drainDelay is the least time for which a closed listener stays bound.
+const drainDelay = 2 * time.Second
 
 // ListenOptions describes a listener.
 type ListenOptions struct {
@@ -159,7 +163,7 @@ func (l *Listener) reconcile(now clock.Instant) {
 		l.failStart(now, m.session.retry.err)
 	}
 	// An open that is on its way gets a refusal that lets its early data go to another listener.
-	if l.isDraining && l.endpoint.StreamCount() == 0 && l.hasReached(now, l.closedAt.Add(settleTime)) {
+	if l.isDraining && l.endpoint.StreamCount() == 0 && l.hasReached(now, l.closedAt.Add(drainDelay)) {
 		l.finish(now, ErrClosed)
 	}
 	if m.listeners.Has(l) && !awaitsLogin && m.endpoint.Trust().IsValid() {

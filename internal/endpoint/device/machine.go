@@ -226,7 +226,7 @@ func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, failures
 	m.isShuttingDown = true
 	for _, channel := range m.listChannels() {
 		if channel.stream.IsLingering() {
-			channel.stream.Hurry(now)
+			channel.stream.RequestImmediateAck(now)
 			lingeringCount++
 		}
 	}

@@ -34,7 +34,7 @@ func TestFewClientsHavePendingAttemptsAtLostRouter(t *testing.T) {
 		}
 	}
 	n.setState(n.routers[0], routerUp)
-	n.runFor(maxRetryDelay + 2*settleTime)
+	n.runFor(maxRetryDelay + 2*holdDownInterval)
 	for index, client := range clients {
 		if client.Router() != "edge-1" {
 			t.Errorf("client=%d has ingress=%q, expected edge-1", index, client.Router())

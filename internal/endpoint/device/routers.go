@@ -152,7 +152,7 @@ func (s *routerSelector) hasCandidate(now clock.Instant) bool {
 
 // retryForbiddenRouters lets a waiting call try them again once nothing else is left.
 func (s *routerSelector) retryForbiddenRouters(now clock.Instant) {
-	if s.forbiddenAt != 0 && now.Sub(s.forbiddenAt) >= settleTime && !s.hasCandidate(now) && s.machine.hasWaitingCall() {
+	if s.forbiddenAt != 0 && now.Sub(s.forbiddenAt) >= holdDownInterval && !s.hasCandidate(now) && s.machine.hasWaitingCall() {
 		s.forbiddenAt = 0
 		for _, r := range s.routers {
 			r.forbidden = retry{}

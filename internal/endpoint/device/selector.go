@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// settleTime is how long a better router is healthy before it replaces a working
+	// holdDownInterval is how long a better router is healthy before it replaces a working
 	// ingress, and how long a router with only idle streams or bindings is silent before it is replaced.
-	settleTime = 2 * time.Second
+	holdDownInterval = 2 * time.Second
 	// lingerTime is how long a connection stays open that nothing needs.
 	lingerTime = 5 * time.Second
 )
@@ -147,7 +147,7 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 	case current.isHealthy(now):
 		// The router confirms the session and fetches its tickets meanwhile.
 		best.presentToken()
-		isSettled := best.hasController() && !best.isSuspect && s.machine.hasReached(now, max(best.healthyAt.Add(settleTime), s.returnAt))
+		isSettled := best.hasController() && !best.isSuspect && s.machine.hasReached(now, max(best.healthyAt.Add(holdDownInterval), s.returnAt))
 		if !isSettled || !s.verifyRouter(now, best, maxRetryDelay) {
 			return nil
 		}
@@ -161,7 +161,7 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 		if best.suspectAt > current.detector.ReceivedAt() && !s.machine.hasReached(now, best.healthyAt.Add(probeMargin)) {
 			return nil
 		}
-	case !current.isForwarding(now) && !s.verifyRouter(now, best, settleTime):
+	case !current.isForwarding(now) && !s.verifyRouter(now, best, holdDownInterval):
 		return nil
 	}
 	return best

@@ -29,7 +29,7 @@ func (m *Machine) shouldDeferAck(outgoing *Segment, wasIdle bool) bool {
 		return false
 	}
 	if m.IsClosed() {
-		return !m.isHost && m.IsDelivered() && !m.recovery.isHurried
+		return !m.isHost && m.IsDelivered() && !m.recovery.needsImmediateAck
 	}
 	return m.receiver.isPeerWaiting && !outgoing.Has(FlagFin) && outgoing.sourceSize <= maxDeferredSize
 }
@@ -62,9 +62,9 @@ func (m *Machine) repeatDeferred(now clock.Instant, route Route) {
 	}
 }
 
-// Hurry asks at once for the acknowledgment of a close, because the caller waits for it.
-func (m *Machine) Hurry(now clock.Instant) {
-	m.recovery.isHurried = true
+// RequestImmediateAck asks at once for the acknowledgment of a close, because the caller waits for it.
+func (m *Machine) RequestImmediateAck(now clock.Instant) {
+	m.recovery.needsImmediateAck = true
 	if m.recovery.isDeferred && m.IsClosed() {
 		m.sendLossProbe(now)
 	}

@@ -62,8 +62,8 @@ type recovery struct {
 	pingCount uint8
 	// idleProbeCount counts probes of a closed window.
 	idleProbeCount uint8
-	// isDeferred says that all that is in flight is one segment with FlagAckLater. isHurried forbids that for a close.
-	isDeferred, isHurried bool
+	// isDeferred says that all that is in flight is one segment with FlagAckLater. needsImmediateAck forbids that for a close.
+	isDeferred, needsImmediateAck bool
 	// isRequestOverdue says that a timeout has followed request. The echo of a later segment then measures an outage.
 	isRequestOverdue bool
 }

@@ -11,8 +11,8 @@ import (
 // MaxRouteCount is the size of Routes.
 const MaxRouteCount = 4
 
-// failureMemory is how long streams avoid a failed route. An ingress replaces one within 2 s.
-const failureMemory = 3 * time.Second
+// routeFailureTTL is how long streams avoid a failed route. An ingress replaces one within 2 s.
+const routeFailureTTL = 3 * time.Second
 
 // Route is an index into Routes.
 type Route uint8
@@ -62,7 +62,7 @@ func (r *Routes) RecordFailure(now clock.Instant, route Route) { r[route].failed
 // HasFailed reports whether route is unusable or has failed recently.
 func (r *Routes) HasFailed(now clock.Instant, route Route) bool {
 	health := &r[route]
-	return !health.isUsable || (health.failedAt != 0 && now.Sub(health.failedAt) < failureMemory)
+	return !health.isUsable || (health.failedAt != 0 && now.Sub(health.failedAt) < routeFailureTTL)
 }
 
 // IsProvenSince reports whether some route has carried a segment that was sent at or after since.
