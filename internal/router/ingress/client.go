@@ -48,6 +48,8 @@ type Client struct {
 	// waitingSize is the bytes of their segments.
 	waitingSize int
 	dials       map[dialKey]*dial
+	// waiterSize sums dialKey.computeWaiterSize over the waiters of dials.
+	waiterSize int
 	// resumedBindings holds the listeners that the device has named in a Resolve.
 	resumedBindings map[ids.Binding]struct{}
 }

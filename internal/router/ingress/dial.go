@@ -3,10 +3,17 @@ package ingress
 import (
 	"slices"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+const (
+	// maxWaiterSize bounds the waiters of one connection's dials. Each counts as its service's name plus waiterOverhead.
+	maxWaiterSize  = 2 * MaxCircuitCount * waiterOverhead
+	waiterOverhead = 128
 )
 
 // dialKey names a service by name or else by ID, and a listener that its ticket must list, or 0.
@@ -17,6 +24,8 @@ type dialKey struct {
 	// hasFailed is Resolve.has_failed.
 	hasFailed bool
 }
+
+func (k dialKey) computeWaiterSize() int { return waiterOverhead + len(k.name) }
 
 // dial is one miss of the cache. Each waiter gets its answer, which may be an error.
 type dial struct {
@@ -31,7 +40,13 @@ type dial struct {
 // dialController asks for a ticket, and caches the answer before it calls finish.
 // The misses of one connection for one key and token share a request.
 func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey, finish controllers.ReplyHandler) {
+	if client.waiterSize+key.computeWaiterSize() > maxWaiterSize {
+		finish(now, controllers.NewErrorReply(newError(apierror.Overloaded,
+			"too many requests of the connection wait for a controller: waiter_size=%d limit=%d", client.waiterSize, maxWaiterSize)))
+		return
+	}
 	if pending := client.dials[key]; pending != nil && pending.token == client.session.token {
+		client.waiterSize += key.computeWaiterSize()
 		pending.waiters = append(pending.waiters, finish)
 		return
 	}
@@ -42,6 +57,7 @@ func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey,
 	if client.dials == nil {
 		client.dials = map[dialKey]*dial{}
 	}
+	client.waiterSize += key.computeWaiterSize()
 	client.dials[key] = &dial{key: key, token: client.session.token, waiters: []controllers.ReplyHandler{finish}}
 	t.sendDial(now, client, client.dials[key])
 }
@@ -86,6 +102,7 @@ func (t *Ingress) finishDial(now clock.Instant, client *Client, finished *dial, 
 	if len(client.dials) == 0 {
 		client.dials = nil
 	}
+	client.waiterSize -= len(finished.waiters) * finished.key.computeWaiterSize()
 	for _, waiter := range finished.waiters {
 		waiter(now, answer)
 	}
