@@ -58,6 +58,9 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 		return
 	}
 	cached := t.findUsableTicket(client, t.tickets.byName[request.Service])
+	if cached != nil && t.findBestRank(cached) >= unreachableRank {
+		t.probeRetainedListeners(now, cached)
+	}
 	if cached != nil && !request.SkipCache && !t.isCacheOff {
 		if t.canOffer(cached, binding) {
 			// The controller that answered last may not have noticed by then that it lacks some routers' reports.
@@ -94,6 +97,15 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 		offer.Grant = answer.GetDial().Grant
 		reply(offer, nil)
 	})
+}
+
+// probeRetainedListeners finds a return that no controller is there to announce. It probes each listener at most once a heartbeat.
+func (t *Ingress) probeRetainedListeners(now clock.Instant, cached *service) {
+	for _, held := range cached.listeners {
+		if held.isRetained && t.isOffered(held) && now.Sub(held.monitor.lastProbeAt) >= protocol.HeartbeatInterval {
+			t.probeListener(now, held)
+		}
+	}
 }
 
 // canOffer reports whether the ticket has the listener with binding, or else one that answers. A cache never denies.
