@@ -61,7 +61,7 @@ func fillMessage(random *rand.Rand, message protoreflect.Message) {
 
 // sendRandomMessages returns once the peer has answered a last request, so it has read all that came before.
 func sendRandomMessages[Request interface {
-	transport.Message
+	protocol.Message
 	ProtoReflect() protoreflect.Message
 }](t *testing.T, connect func() *transport.Conn, last Request, isLastReply func(payload []byte) bool) {
 	const messageCount = 10_000

@@ -71,7 +71,6 @@ func (o *DialOptions) validate() error {
 // target is what a client's streams to one listener share.
 type target struct {
 	endpoint *Endpoint
-	binding  ids.Binding
 	service  string
 	account  stream.Account
 	routes   stream.Routes
@@ -149,7 +148,7 @@ func (e *Endpoint) prepareTarget(listener *wirev1.ListenerStatement, grant []byt
 	binding := ids.Binding(listener.Binding)
 	chosen := e.targets[binding]
 	if chosen == nil || chosen.service != listener.ServiceName {
-		chosen = &target{endpoint: e, binding: binding, service: listener.ServiceName, account: stream.Account{Budget: &e.budget}}
+		chosen = &target{endpoint: e, service: listener.ServiceName, account: stream.Account{Budget: &e.budget}}
 		if e.targets == nil {
 			e.targets = map[ids.Binding]*target{}
 		}

@@ -32,7 +32,7 @@ const (
 
 // Wire is the sending side of a control connection. *transport.Conn is one. No method may block.
 type Wire interface {
-	SendMessage(batch *transport.Batch, flow protocol.Flow, flags protocol.Flags, message transport.Message) error
+	SendMessage(batch *transport.Batch, flow protocol.Flow, flags protocol.Flags, message protocol.Message) error
 	// QueueSize returns the bytes that wait to be sent.
 	QueueSize() int
 	LastReceived() clock.Instant

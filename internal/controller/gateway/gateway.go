@@ -209,11 +209,6 @@ func (g *Gateway) SetBlocks(identities []ids.Identity) {
 // ReadState returns the input of one decision.
 func (g *Gateway) ReadState() decision.State { return g.authority.ReadState() }
 
-// IsBlocked reports whether the last SetBlocks listed id.
-func (g *Gateway) IsBlocked(id ids.Identity) bool {
-	return g.authority.ReadState().Blocks.Contains(id)
-}
-
 func (g *Gateway) listConnections() []*Connection {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -129,9 +129,6 @@ func (m *Machine) AcknowledgeReset(now clock.Instant, route Route) {
 	m.Stop()
 }
 
-// IsAborting reports whether the peer has yet to answer Abort.
-func (m *Machine) IsAborting() bool { return m.isStopped && m.recovery.request != 0 }
-
 // answerAfterEnd repeats the last acknowledgment or the reset for a peer that still waits.
 func (m *Machine) answerAfterEnd(now clock.Instant, route Route, incoming *Segment) {
 	if incoming.Has(FlagReset) || (m.recovery.request != 0 && incoming.Echo >= m.recovery.request) {

@@ -53,9 +53,6 @@ func (r *Routes) Forget(route Route) { r[route] = routeHealth{} }
 // SetUsable says whether the route's first hop exists.
 func (r *Routes) SetUsable(route Route, isUsable bool) { r[route].isUsable = isUsable }
 
-// IsUsable reports whether a segment can be sent on route.
-func (r *Routes) IsUsable(route Route) bool { return r[route].isUsable }
-
 // RecordFailure makes streams leave route before they next send.
 func (r *Routes) RecordFailure(now clock.Instant, route Route) { r[route].failedAt = now }
 

@@ -113,7 +113,7 @@ func (w *controlWire) checkReportReply(reply *wirev1.ControllerMessage) {
 	}
 }
 
-func (w *controlWire) SendMessage(_ *transport.Batch, flow protocol.Flow, flags protocol.Flags, message transport.Message) error {
+func (w *controlWire) SendMessage(_ *transport.Batch, flow protocol.Flow, flags protocol.Flags, message protocol.Message) error {
 	if !w.isClosed {
 		w.checkReportReply(message.(*wirev1.ControllerMessage))
 		w.connection.SendMessage(flow, flags, message)

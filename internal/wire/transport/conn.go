@@ -37,12 +37,6 @@ type Limits struct {
 	MaxQueueSize int
 }
 
-// Message is a protobuf message with generated marshaling.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-}
-
 type connState uint8
 
 const (
@@ -130,7 +124,7 @@ func (c *Conn) Send(batch *Batch, flow protocol.Flow, frameType protocol.FrameTy
 
 // SendMessage is like Send for a FrameMessage, which is never dropped unnoticed:
 // every error also closes the connection.
-func (c *Conn) SendMessage(batch *Batch, flow protocol.Flow, flags protocol.Flags, message Message) error {
+func (c *Conn) SendMessage(batch *Batch, flow protocol.Flow, flags protocol.Flags, message protocol.Message) error {
 	frame := queuedFrame{frameType: protocol.FrameMessage, flags: flags, isReliable: true}
 	err := c.send(batch, flow, frame, message.SizeVT(), func(payload []byte) error {
 		_, err := message.MarshalToSizedBufferVT(payload)

@@ -39,9 +39,8 @@ type reader struct {
 	batch Batch
 	// receivedCount is what an acknowledgment reports. The writer reads it.
 	receivedCount atomic.Uint32
-	// socketReadCount counts the socket's reads, of which chunkReadCount were for the current chunk.
-	socketReadCount uint64
-	chunkReadCount  int
+	// chunkReadCount counts the socket's reads for the current chunk.
+	chunkReadCount int
 	// isInPayload says that header is that of the current chunk.
 	isInPayload bool
 	header      chunkHeader
@@ -57,11 +56,6 @@ type reader struct {
 
 // ReaderBatch returns the Batch of the goroutine that calls ReadFrame, which flushes it before it blocks or fails.
 func (c *Conn) ReaderBatch() *Batch { return &c.reader.batch }
-
-// ReadCount is for the goroutine that calls ReadFrame, and is positive after the
-// first frame. Two frames have the same count only if both had arrived
-// before ReadFrame returned the first.
-func (c *Conn) ReadCount() uint64 { return c.reader.socketReadCount + 1 }
 
 // ReadFrame returns the next frame. Its payload is valid until the next call.
 func (c *Conn) ReadFrame() (Frame, error) {
@@ -211,7 +205,6 @@ func (c *Conn) handleHopChunk(payload []byte) error {
 func (c *Conn) prepareRead() {
 	r := &c.reader
 	isPartial := r.isInPayload || r.chunkReadCount > 0
-	r.socketReadCount++
 	r.chunkReadCount++
 	switch receivedAt := c.LastReceived(); {
 	case !isPartial:
