@@ -74,3 +74,12 @@ A listener that controllers also call offline is not probed again, except for wa
 | A few took 2 to 3 s | False alarms had raised the margin to 800 ms | A listener that a controller calls lost needs only the plain margin. |
 | The region's return sent 35,000 statements, and as many acknowledgments, in 2 s | Every ticket has a newly signed statement of the service's ranges | Only changed ranges are pushed. |
 | And 40,000 to 50,000 announcements of routes | Every better route was announced to every listener | Only the replacement of a failed route is, at most once in 5 s. |
+
+## Two faults of the first version
+
+**Probes answered lateness with load.** On a machine that was short of CPU, links flapped, and each return of a link or new route probed every silent listener again: 15,000 probes a second
+beside 2,500 useful frames, at a tenth of the reference population. A backoff for each listener cannot bound that, because the news resets it. All probes of an ingress now share one credit:
+a frame for four delivered segments, 20 a second, and a burst of 512. With 14 silent hosts and a link that returns every second, an ingress sends 1,699 in 60 s, and 3,293 without the credit.
+
+**`NoListener` is an answer.** With one egress just restarted and the other cut for 400 ms, the listener counted as gone, and `TestRequestsUnderChurn` got `OUTCOME_UNKNOWN` in a third of its runs on a busy machine.
+The other host was behind the same two egresses, so the dial gained nothing. Such a listener still takes no new dial, but an open is given up only if no egress answers or a controller agrees, and another listener could do better.

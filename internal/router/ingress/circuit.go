@@ -109,7 +109,7 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	}
 	if target.monitor.state != listenerReachable && flags&protocol.FlagBackground == 0 {
 		t.warnClient(source.client, target)
-		if channel.IsOpen && !source.isRouted && target.monitor.state >= listenerCutOff {
+		if channel.IsOpen && !source.isRouted && t.shouldGiveUpOpens(target) {
 			source.reportRouteFailure(int(protocol.RouteBoth))
 		}
 	}
@@ -222,6 +222,7 @@ func (t *Ingress) deliverSegment(now clock.Instant, target *listener, flags prot
 	channel := protocol.ChannelHeader{Channel: found.channel, Route: t.classifyArrival(now, target, flags, path)}
 	found.confirmedAt = now
 	found.isAwaited = false
+	t.probeCredit.recordSegment()
 	found.receivedBytes += uint64(len(segment))
 	flow := protocol.Flow{Circuit: found.channel}
 	if !target.hasEgress(path) {

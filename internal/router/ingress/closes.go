@@ -60,7 +60,9 @@ func (t *Ingress) sendCloses(now clock.Instant, target *listener) {
 	if target.monitor.state == listenerReachable {
 		t.lastRequestID++
 		queue.requestID = cmp.Or(queue.requestID, t.lastRequestID)
-		t.sendOnEachPath(now, 0, target, &wirev1.CircuitMessage{RequestId: queue.requestID, Body: &wirev1.CircuitMessage_Closed{Closed: queue.groups[0]}})
+		for _, path := range target.listPaths() {
+			t.sendToListener(now, 0, path, target.binding, &wirev1.CircuitMessage{RequestId: queue.requestID, Body: &wirev1.CircuitMessage_Closed{Closed: queue.groups[0]}})
+		}
 		t.awaitListener(now, target)
 		deadline = now.Add(max(4*target.computeProbeTimeout(now), min(now.Sub(queue.progressAt), maxProbeInterval)))
 	}

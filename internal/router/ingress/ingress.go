@@ -64,6 +64,7 @@ type Ingress struct {
 	listeners    map[ids.Binding]*listener
 	routeEntries ordered.Map[routeKey, *routeEntry]
 	watches      ordered.Map[ids.Service, *serviceWatch]
+	probeCredit  probeCredit
 	// avoidedHops and avoidedRouters are the hints for the next RouteRequest.
 	avoidedHops    ordered.Map[protocol.Hop, *wirev1.Link]
 	avoidedRouters ordered.Map[ids.Router, uint32]

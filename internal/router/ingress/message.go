@@ -10,15 +10,18 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-func (t *Ingress) newProbe() *wirev1.CircuitMessage {
-	t.lastRequestID++
-	return &wirev1.CircuitMessage{RequestId: t.lastRequestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}}
+// listPaths returns both routes, and the path that the listener last chose for itself. Any of them may be empty.
+func (l *listener) listPaths() [3]protocol.Path {
+	return [...]protocol.Path{l.routes.routes[0].path, l.routes.routes[1].path, l.learnedPath}
 }
 
-// sendOnEachPath sends message on both routes, and on the path that the listener last chose for itself.
-func (t *Ingress) sendOnEachPath(now clock.Instant, flags protocol.Flags, target *listener, message *wirev1.CircuitMessage) {
-	for _, path := range [...]protocol.Path{target.routes.routes[0].path, target.routes.routes[1].path, target.learnedPath} {
-		t.sendToListener(now, flags, path, target.binding, message)
+// sendProbe completes header. It does nothing if its path is empty.
+func (t *Ingress) sendProbe(now clock.Instant, header protocol.Header) {
+	if header.Path.Len() > 0 {
+		t.lastRequestID++
+		t.probeCredit.recordProbe(now)
+		header.Kind, header.Incarnation = protocol.KindMessage, t.Incarnation
+		t.links.SendMessage(now, protocol.FlagUrgent, &header, &wirev1.CircuitMessage{RequestId: t.lastRequestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}})
 	}
 }
 

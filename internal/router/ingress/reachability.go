@@ -84,12 +84,17 @@ func (t *Ingress) awaitListener(now clock.Instant, target *listener) {
 }
 
 // probeListener tests the listener, its egresses and this router's links at once, unless a probe is not yet overdue.
+// Without credit it leaves that to the timer.
 func (t *Ingress) probeListener(now clock.Instant, target *listener) {
 	monitor, timeout := &target.monitor, target.computeProbeTimeout(now)
 	if monitor.lastProbeAt != 0 && now.Sub(monitor.lastProbeAt) < timeout {
 		return
 	}
 	t.Timers.Schedule(&monitor.timer, now.Add(timeout))
+	isAwaited := monitor.state == listenerReachable && !target.isOffline() || t.hasWatchers(target.service)
+	if !t.probeCredit.allowsProbe(now, isAwaited) {
+		return
+	}
 	monitor.lastProbeAt = now
 	if monitor.firstProbeAt == 0 {
 		monitor.firstProbeAt = now
@@ -98,7 +103,9 @@ func (t *Ingress) probeListener(now clock.Instant, target *listener) {
 	if t.links.IsCutOff() {
 		t.useDirectLinks(now, target.routes)
 	}
-	t.sendOnEachPath(now, protocol.FlagUrgent, target, t.newProbe())
+	for _, path := range target.listPaths() {
+		t.sendProbe(now, protocol.Header{Path: path, Binding: target.binding})
+	}
 	if monitor.state < listenerCutOff && !target.isRetained {
 		for index, current := range target.routes.routes {
 			t.probeRoute(now, target.routes, index)

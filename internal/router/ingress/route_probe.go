@@ -37,7 +37,7 @@ func (r *route) isSilent(now clock.Instant, timeout time.Duration) bool {
 // probeRoute does nothing while a probe is unanswered.
 func (t *Ingress) probeRoute(now clock.Instant, entry *routeEntry, index int) {
 	probed := &entry.routes[index]
-	if probed.path.Len() == 0 || probed.probe.sentAt != 0 {
+	if probed.path.Len() == 0 || probed.probe.sentAt != 0 || !t.probeCredit.allowsProbe(now, true) {
 		return
 	}
 	probed.probe.sentAt = now
@@ -47,8 +47,7 @@ func (t *Ingress) probeRoute(now clock.Instant, entry *routeEntry, index int) {
 
 // sendRouteProbe asks the last router of path to answer.
 func (t *Ingress) sendRouteProbe(now clock.Instant, entry *routeEntry, path protocol.Path) {
-	t.header = protocol.Header{Path: path, Kind: protocol.KindMessage, Incarnation: t.Incarnation, Sequence: uint64(entry.key[0])<<32 | uint64(entry.key[1])}
-	t.links.SendMessage(now, protocol.FlagUrgent, &t.header, t.newProbe())
+	t.sendProbe(now, protocol.Header{Path: path, Sequence: uint64(entry.key[0])<<32 | uint64(entry.key[1])})
 }
 
 // suspectRoute probes a route that an endpoint is testing, at most once a heartbeat.

@@ -105,23 +105,48 @@ func (t *Ingress) findMissingAt(now clock.Instant, id ids.Service, binding ids.B
 func (t *Ingress) announceReachability(target *listener, previous reachability) {
 	watch, state := t.getOrCreateWatch(target.service.id), target.monitor.state
 	if previous == listenerCutOff && state == listenerExited {
+		t.giveUpOpens(target)
 		return
 	}
 	watch.unreachable = slices.DeleteFunc(watch.unreachable, func(other *listener) bool { return other == target })
 	// A device with only idle streams is told when it next sends.
-	var awaited []*circuit
 	if state != listenerReachable {
 		watch.unreachable = append(watch.unreachable, target)
-		if target.circuitCount > 0 {
-			awaited = t.circuits.Select(func(c *circuit) bool { return c.listener == target && c.isAwaited })
+		for _, each := range t.listAwaitedCircuits(target) {
+			watch.watchers.Set(each.client, each.client)
 		}
 	}
-	for _, each := range awaited {
-		watch.watchers.Set(each.client, each.client)
-	}
 	watch.notify(false)
-	for _, each := range awaited {
-		if state >= listenerCutOff && !each.isRouted {
+	t.giveUpOpens(target)
+}
+
+func (t *Ingress) listAwaitedCircuits(target *listener) []*circuit {
+	if target.circuitCount == 0 {
+		return nil
+	}
+	return t.circuits.Select(func(c *circuit) bool { return c.listener == target && c.isAwaited })
+}
+
+// shouldGiveUpOpens reports whether a dial gains from OUTCOME_UNKNOWN. An egress that answers may have restarted, and
+// the host is about to bind again. A listener behind the same silent egresses is no alternative.
+func (t *Ingress) shouldGiveUpOpens(target *listener) bool {
+	monitor := &target.monitor
+	hasAnsweringEgress := max(monitor.absentAt[0], monitor.absentAt[1]) >= monitor.firstProbeAt
+	if monitor.state < listenerCutOff || hasAnsweringEgress && !target.isOffline() {
+		return false
+	}
+	return slices.ContainsFunc(target.service.listeners, func(other *listener) bool {
+		return t.rankListener(other) < retainedRank && (other.routes != target.routes || monitor.state == listenerExited)
+	})
+}
+
+// giveUpOpens tells each device whose open is unanswered that both routes have failed, if shouldGiveUpOpens.
+func (t *Ingress) giveUpOpens(target *listener) {
+	if !t.shouldGiveUpOpens(target) {
+		return
+	}
+	for _, each := range t.listAwaitedCircuits(target) {
+		if !each.isRouted {
 			each.reportRouteFailure(int(protocol.RouteBoth))
 		}
 	}
@@ -140,6 +165,9 @@ func (t *Ingress) handleListingChange(now clock.Instant, target *listener) {
 	}
 	if watch := t.watches.Get(target.service.id); watch != nil {
 		delete(watch.missingAt, target.binding)
+		if target.isOffline() {
+			t.giveUpOpens(target)
+		}
 		if !target.isOffline() || t.findBestRank(target.service) >= unreachableRank {
 			watch.notify(true)
 		}

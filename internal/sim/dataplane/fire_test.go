@@ -348,3 +348,45 @@ func TestDialLeavesDeadListenerAlthoughItsOfferIsGone(t *testing.T) {
 		})
 	}
 }
+
+// The host binds again within milliseconds of its egresses' restart, so their answers say nothing about it.
+func TestEgressThatLacksListenerEndsNoDial(t *testing.T) {
+	f := newFireScript(t)
+	f.crashControllers()
+	heal := f.cut(f.listRouters(9), []*process{f.nearHost.process}, false)
+	f.findRouter(9).crash(stateExited)
+	f.findRouter(9).restart()
+	f.runFor(time.Second)
+	defer heal()
+	f.findRouter(10).pause()
+	f.schedule(400*time.Millisecond, f.findRouter(10).resume)
+	if _, repeatCount := f.request(f.client, time.Second); repeatCount != 0 {
+		t.Errorf("repeat_count=%d, expected 0", repeatCount)
+	}
+}
+
+func TestProbesOfLateIngressAreBounded(t *testing.T) {
+	const duration, maxRate, maxBurst = 60 * time.Second, 20, 520
+	f := newFireScript(t, func(s *script) {
+		s.client = s.addDevice("", 1)
+		for range 12 {
+			s.addDevice("alpha", 9, 10)
+		}
+	})
+	f.crashControllers()
+	for range 60 {
+		f.client.dial("alpha", pattern{isKeptOpen: true, clientPeriod: time.Second})
+	}
+	f.runFor(2 * time.Second)
+	counts := f.countFrames()
+	f.crash(f.listProcesses(func(p *process) bool { return isDevice(p) && p.device.service != "" })...)
+	// Each return of a link is a reason to probe every listener again.
+	for range duration / time.Second {
+		f.findRouter(5).crash(stateExited)
+		f.findRouter(5).restart()
+		f.runFor(time.Second)
+	}
+	if t.Logf("%+v", *counts); counts.circuitMessages > maxBurst+maxRate*int(duration/time.Second) {
+		t.Errorf("counts = %+v, expected at most %d probes and %d a second", *counts, maxBurst, maxRate)
+	}
+}
