@@ -11,6 +11,8 @@ import (
 const (
 	// targetDelay is the wait that a level aims at. A queue that never empties keeps the server busy.
 	targetDelay = 40 * time.Millisecond
+	// minBacklogLength tells a backlog from the few tasks that wait whenever the process loses its processor for a moment.
+	minBacklogLength = 16
 	// updateInterval is the least time between two values of a level.
 	updateInterval = 50 * time.Millisecond
 	// drainDuration is the time in which a level aims to remove an excess backlog.
@@ -46,7 +48,7 @@ type Level struct {
 	// sourceCounts holds each source's part of arrivalCount.
 	sourceCounts map[uint64]int
 	updatedAt    clock.Instant
-	// queuedAt is when a task was last seen to have waited.
+	// queuedAt is when a backlog was last seen.
 	queuedAt clock.Instant
 	// load is nil unless some peer may hold a level.
 	load *wirev1.Load
@@ -77,7 +79,8 @@ func (l *Level) Load() *wirev1.Load { return l.load }
 
 // Update is called whenever the level is needed, and while the queue is not empty.
 func (l *Level) Update(now clock.Instant, backlog Backlog) {
-	if backlog.Delay > targetDelay/4 {
+	isQueued := backlog.Delay > targetDelay*3/4 && backlog.Length >= minBacklogLength
+	if isQueued {
 		l.queuedAt = now
 	}
 	elapsed := now.Sub(l.updatedAt)
@@ -91,7 +94,7 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 		backlog.Length = min(backlog.Length, int(float64(backlog.KeyCount)*l.computeAllowance(feedbackDelay)))
 		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
 		l.adjustInterval(elapsed, idle, backlog)
-	case backlog.Delay > targetDelay:
+	case isQueued && backlog.Delay > targetDelay:
 		// The first estimate gives each waiting source an equal share.
 		l.capacity = float64(max(l.startCount, 1)) / elapsed.Seconds()
 		l.interval = min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/l.capacity), Lifetime)
