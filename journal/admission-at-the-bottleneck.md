@@ -58,6 +58,11 @@ Over 100% is possible because the capacity counts two copies of each open, and b
 - **A jump to a long interval when each queued task has its own source** cut the shed tasks from 4,151 to 2,943 in a model, and raised the goodput from 92% to 95%. It would also fail dials in a short burst, so it was removed.
 - **A level for each listener** gave a client of 50 services on one host 50 times its share: 32% goodput at 10x with handshakes. The listeners of one process now share one.
 
+- **Input before timers was not enough by itself.** I first deleted every allowance for a process's own lateness. A machine that was short of CPU as a whole then collapsed: its links flapped, and its streams probed.
+  One measure came back, the lateness of the process's timer, which a router also sends in its heartbeats. I ran a 60 s data center fire at scale 0.02 on three cores, once each, and stopped the access routers of two regions
+  for 0.2 to 0.7 s at a time for 25 s. Without it, links went down 621 times, 1,932 connects failed, and the run did not recover from the east's return. With it, they went down 336 times, none failed, and it was normal within 6 s of the return.
+- **A queue of 10 ms is no backlog.** A router that shared its core never looked idle, so a burst of 1 s left a level for 12 s. A backlog now needs 30 ms and 16 tasks.
+
 ## What it costs
 
 Without the pacers, a flood of opens saturates a host's processor where it used to be held to 2,000 a second. Nobody else fails, but their p99 rises about four times, and it used to rise about twice.

@@ -20,7 +20,9 @@ func (t *Timer) IsScheduled() bool { return t.position != 0 }
 // timers fire depends only on the calls made. The zero value is ready to use.
 // It is not safe for concurrent use.
 type Queue struct {
-	timers []heapEntry
+	// Lateness is kept by the owner that advances the queue in real time.
+	Lateness Lateness
+	timers   []heapEntry
 }
 
 // Schedule sets the deadline of timer. Never cancels it.

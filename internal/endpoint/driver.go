@@ -80,7 +80,7 @@ func (d *Driver) Unlock() {
 func (d *Driver) fireTimers() {
 	d.Lock()
 	defer d.Unlock()
-	d.alarm.Clear()
+	d.alarm.Acknowledge(d.now, &d.timers)
 	for !d.isClosed && d.timers.Deadline() <= d.now {
 		d.timers.FireNext(d.now)
 		if now := clock.ReadProcessClock(); now.Sub(d.now) >= maxTimerHold {

@@ -78,6 +78,26 @@ func TestClosedOpenGetsNoHandshake(t *testing.T) {
 	}
 }
 
+func TestOwnLatenessCausesNoProbe(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	client, host := n.connect(DialOptions{})
+	n.run(time.Second)
+	n.timers.Lateness.Record(n.now, 200*time.Millisecond)
+	grace := n.timers.Lateness.Grace(n.now)
+	n.setRouteDown(0, true)
+	n.setRouteDown(1, true)
+	frames := n.capture()
+	must(client.Write(n.now, []byte("request")))
+	if n.run(grace - time.Millisecond); len(*frames) != 1 {
+		t.Errorf("frame_count=%d within the grace, expected 1", len(*frames))
+	}
+	n.setRouteDown(0, false)
+	n.setRouteDown(1, false)
+	if n.run(grace); n.readAll(host) != "request" {
+		t.Error("the stream did not repair the loss after the grace")
+	}
+}
+
 func TestHostWaitsForASlowClientWhoseIngressIsInContact(t *testing.T) {
 	for _, stallDuration := range []time.Duration{slowClientLimit - time.Minute, slowClientLimit + time.Minute} {
 		n := newNetwork(t, 1, Config{})

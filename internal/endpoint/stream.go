@@ -195,6 +195,7 @@ func (s *Stream) handleTimer(now clock.Instant) {
 		s.Fail(now, apierror.New(apierror.CircuitLost, "the peer answered nothing for %s", silence.Round(time.Second)))
 		return
 	}
+	s.activate().ExtendDeadline(now, s.active.timers.Lateness.Grace(now))
 	isOverdue := s.activate().Advance(now)
 	s.update(now)
 	if isOverdue && !s.HasEnded() {

@@ -25,7 +25,7 @@ type Alarm struct {
 	deadline atomic.Int64
 }
 
-// NewAlarm returns an Alarm that is not set. When it is due it calls run on a new goroutine, and run must call Clear.
+// NewAlarm returns an Alarm that is not set. When it is due it calls run on a new goroutine, and run must call Acknowledge.
 func NewAlarm(run func()) *Alarm {
 	a := new(Alarm)
 	a.timer = time.AfterFunc(math.MaxInt64, func() {
@@ -48,6 +48,14 @@ func (a *Alarm) Set(now, deadline clock.Instant) {
 		a.deadline.Store(int64(deadline))
 		a.timer.Reset(deadline.Sub(now))
 	}
+}
+
+// Acknowledge is Clear for run. It records in timers how late the Alarm was.
+func (a *Alarm) Acknowledge(now clock.Instant, timers *clock.Queue) {
+	if deadline := clock.Instant(a.deadline.Load()); deadline < now {
+		timers.Lateness.Record(now, now.Sub(deadline))
+	}
+	a.Clear()
 }
 
 // Clear removes the deadline. A call of run that is already due may still happen.

@@ -154,7 +154,7 @@ func (r *Router) runAndFlush(step func(now clock.Instant)) {
 // runTimers is the only step that fires timers, so that they follow the input that was waiting.
 func (r *Router) runTimers() {
 	r.runAndFlush(func(now clock.Instant) {
-		r.alarm.Clear()
+		r.alarm.Acknowledge(now, &r.node.Timers)
 		r.node.Advance(now)
 	})
 }

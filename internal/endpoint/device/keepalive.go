@@ -128,6 +128,7 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 		a.isAwaited = true
 		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(connectStagger), a.computeNextCheckTime()))
 	}
+	a.detector.Grace = m.config.Timers.Lateness.Grace(now)
 	if a.detector.Check(now) || now >= a.computePingDeadline() {
 		a.sendPing(now)
 	}

@@ -156,6 +156,13 @@ func (m *Machine) SilentSince() clock.Instant { return m.recovery.silentSince }
 // PingCount returns the pings that were sent since the peer was last heard.
 func (m *Machine) PingCount() int { return int(m.recovery.pingCount) }
 
+// ExtendDeadline precedes Advance. No answer is overdue within grace, because a late process must not add probes to its load.
+func (m *Machine) ExtendDeadline(now clock.Instant, grace time.Duration) {
+	if r := &m.recovery; now >= r.overdueAt {
+		r.overdueAt = max(r.overdueAt, r.armedAt.Add(grace))
+	}
+}
+
 // Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
 func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	r := &m.recovery

@@ -132,6 +132,7 @@ func (s *Session) sendProbe(now clock.Instant) {
 func (s *Session) checkLiveness(now clock.Instant) {
 	wasResponsive := s.IsResponsive()
 	s.detector.Receive(s.conn.LastReceived())
+	s.detector.Grace = s.pool.Timers.Lateness.Grace(now)
 	if s.detector.Check(now) {
 		s.sendProbe(now)
 	}

@@ -19,6 +19,7 @@ const (
 	silenceMargin      = 50 * time.Millisecond
 	maxSlowSampleCount = 8
 	// A heartbeat is the sender's incarnation, its clock in a probe or else 0, and the answered probe's clock or 0.
+	// A sender that is late appends its grace in milliseconds.
 	heartbeatSize = 24
 )
 
@@ -41,6 +42,8 @@ type Link struct {
 	successor *Link
 	// peerIncarnation is 0 until the first heartbeat.
 	peerIncarnation ids.Incarnation
+	// peerLateness is from the peer's heartbeats.
+	peerLateness clock.Lateness
 	// probedAt is when the last probe was sent.
 	probedAt clock.Instant
 	// answerDueAt is when the oldest probe since the last answer is overdue although the peer is heard, or 0.
@@ -76,10 +79,13 @@ func (l *Link) moveTo(now clock.Instant, conn protocol.Conn) *Link {
 	return next
 }
 
-func (l *Link) sendHeartbeat(probe, answer clock.Instant) {
+func (l *Link) sendHeartbeat(now, probe, answer clock.Instant) {
 	payload := binary.BigEndian.AppendUint64(l.table.scratch[:0], uint64(l.table.Incarnation))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(probe))
 	payload = binary.BigEndian.AppendUint64(payload, uint64(answer))
+	if graceMs := l.table.Timers.Lateness.Grace(now).Milliseconds(); graceMs > 0 {
+		payload = binary.BigEndian.AppendUint16(payload, uint16(graceMs))
+	}
 	l.conn.Send(protocol.Flow{}, protocol.FrameHeartbeat, protocol.FlagUrgent, payload, nil)
 }
 
@@ -89,7 +95,7 @@ func (l *Link) sendProbe(now clock.Instant) {
 		l.answerDueAt = now.Add(3 * l.detector.Latency.Timeout(edgeTimers.MinMargin))
 		l.table.Timers.ScheduleBy(&l.timer, l.answerDueAt)
 	}
-	l.sendHeartbeat(max(now, 1), 0)
+	l.sendHeartbeat(now, max(now, 1), 0)
 }
 
 func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
@@ -99,8 +105,11 @@ func (l *Link) handleHeartbeat(now clock.Instant, payload []byte) {
 		l.announce(now, false)
 	}
 	l.peerIncarnation = incarnation
+	if len(payload) >= heartbeatSize+2 {
+		l.peerLateness.RecordGrace(now, time.Duration(binary.BigEndian.Uint16(payload[heartbeatSize:]))*time.Millisecond)
+	}
 	if probe := clock.Instant(binary.BigEndian.Uint64(payload[8:])); probe != 0 {
-		l.sendHeartbeat(0, probe)
+		l.sendHeartbeat(now, 0, probe)
 	}
 	if answer := clock.Instant(binary.BigEndian.Uint64(payload[16:])); answer != 0 {
 		l.answerDueAt = 0
@@ -129,6 +138,7 @@ func (l *Link) observeRoundTrip(sample time.Duration) {
 // checkLiveness is the link's timer.
 func (l *Link) checkLiveness(now clock.Instant) {
 	l.detector.Receive(l.conn.LastReceived())
+	l.detector.Grace = max(l.table.Timers.Lateness.Grace(now), l.peerLateness.Grace(now))
 	if l.detector.Check(now) {
 		l.sendProbe(now)
 	}
@@ -143,13 +153,12 @@ func (l *Link) checkLiveness(now clock.Instant) {
 	l.updateState(now)
 }
 
-// checkAnswer repeats a probe that is overdue. After a pause of this process the answer may wait in the socket.
+// checkAnswer repeats a probe that is overdue. While either end is late, that proves nothing.
 func (l *Link) checkAnswer(now clock.Instant) {
 	if l.answerDueAt == 0 || now < l.answerDueAt {
 		return
 	}
-	wasPaused := now.Sub(l.answerDueAt) > edgeTimers.MinMargin
-	l.hasLostProbe = l.hasLostProbe || !wasPaused
+	l.hasLostProbe = l.hasLostProbe || l.detector.Grace < edgeTimers.MinMargin
 	l.answerDueAt = 0
 	l.sendProbe(now)
 }

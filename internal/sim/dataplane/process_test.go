@@ -145,6 +145,9 @@ func (p *process) resume() {
 		p.trace("%s resumes", p.name)
 		p.state = stateRunning
 		p.scheduleProcessor()
+		if now := p.readProcessClock(); p.timers.Deadline() < now {
+			p.timers.Lateness.Record(now, now.Sub(p.timers.Deadline()))
+		}
 		p.events.Schedule(&p.wakeTimer, p.now.Add(p.drawDuration(0, time.Millisecond)))
 		p.retransmit()
 	}

@@ -50,6 +50,7 @@ func (p *process) queueTimers() {
 		p.queueStep(func() {
 			p.cpu.hasQueuedTimers = false
 			p.runStep(func(now clock.Instant) {
+				p.timers.Lateness.Record(now, now.Sub(dueBy))
 				for p.timers.Deadline() <= dueBy {
 					p.timers.FireNext(now)
 				}

@@ -44,6 +44,8 @@ type Config struct {
 type Detector struct {
 	// Latency holds the probes' round trips. The caller may add other samples.
 	Latency Estimator
+	// Grace postpones the verdicts while either end is known to be late. The caller sets it before Check.
+	Grace time.Duration
 
 	config *Config
 	state  State
@@ -107,9 +109,9 @@ func (d *Detector) Deadline() clock.Instant {
 	case d.probedAt == clock.Never:
 		return d.probeAt
 	case d.state == Alive:
-		return d.probedAt.Add(d.Timeout(d.probedAt))
+		return d.probedAt.Add(d.Timeout(d.probedAt) + d.Grace)
 	default:
-		return d.probedAt.Add(max(d.config.CloseTimeout, 4*d.Timeout(d.probedAt)))
+		return d.probedAt.Add(max(d.config.CloseTimeout, 4*d.Timeout(d.probedAt)) + d.Grace)
 	}
 }
 
