@@ -33,3 +33,5 @@ Before the region fire the devices used 2.9 cores, the access routers 2.0, hosts
 - `remote_fallback` sent all of a region's devices to one other region. The SDK keeps the order of named routers, so the simulator now names one in each region, in an order that depends on the device.
   **That spreading is the simulator's,** and stands for what the SDK does with routers that it finds itself.
 - `predicts_losses` compares `cluster what-if` with the ground truth. The first comparison differed by four displaced devices: the cluster counts hosts as devices, and the truth now does too.
+- A process of a shard had as few as two threads, and the east's 110 access routers needed 0.75 of them. The region's return doubles their load for a few seconds, so they saturated while the machine had processors left.
+  Each now has at least four. **That gain is the simulator's.** That the routers then took 23 s or more to recover was the product's fault.

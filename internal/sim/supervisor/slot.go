@@ -86,7 +86,7 @@ func (s *slot) listRuntimeSettings() []string {
 		return []string{limitProcessors(plan.ControllerCores)}
 	case s.supervisor.isDistributed():
 		// Its few processes are busy, and have memory to spare.
-		return []string{limitProcessors(max(2, 2*available/processCount+1)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "300")}
+		return []string{limitProcessors(max(4, 2*available/processCount+1)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "300")}
 	default:
 		// Processes of all roles share the machine, and their bursts rarely coincide.
 		return []string{limitProcessors(max(4, 4*available/processCount)), "GOGC=" + cmp.Or(os.Getenv("GOGC"), "200")}
