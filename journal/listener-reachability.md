@@ -70,7 +70,7 @@ A listener that controllers also call offline is not probed again, except for wa
 | For minutes after a transit router's death, 25 connects a second took exactly two round trips | Each listener behind a silent link stayed marked until its own next open | The mark is on the route entry, any answer clears it, and it expires. One dead router marks nothing while another link is as near. |
 | A tenth of the repeated connects took 450 to 700 ms | The dead route was replaced in the middle of the probe, by one through the far region, and the probe began again with that route's timeout | A suspect entry keeps its other route for 3 s. That also cut the announcements of routes in the fire's first 4 s from 119,000 to 45,000. |
 | The largest sites had routes of 140 ms where 6 were true, and so waited 400 ms | A link's first sample, taken while every router connected, was copied into the routes and never read again | A new route is asked for once more. |
-| Four dials waited for their deadline | The verdict was an event. It was lost if the device had no offer just then, or the circuit opened after it. This is by reading, and was not traced in those four. | The device keeps it until it has an offer, and the ingress repeats it for each open. |
+| Four dials waited for their deadline | **My first guess was incomplete:** that the verdict is lost if the device has no offer just then, or if the circuit opens after it. With both mended, one dial of the next run still waited. Its service was rarely used, and such an offer can predate the other listeners. A test reproduces that. | The device keeps the verdict and asks once for a new offer. The ingress repeats the verdict for each open. |
 | A few took 2 to 3 s | False alarms had raised the margin to 800 ms | A listener that a controller calls lost needs only the plain margin. |
 | The region's return sent 35,000 statements, and as many acknowledgments, in 2 s | Every ticket has a newly signed statement of the service's ranges | Only changed ranges are pushed. |
 | And 40,000 to 50,000 announcements of routes | Every better route was announced to every listener | Only the replacement of a failed route is, at most once in 5 s. |

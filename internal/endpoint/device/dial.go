@@ -248,10 +248,12 @@ func (d *dial) leaveListener(now clock.Instant) {
 	if c.stream.IsAnswered() {
 		return
 	}
+	// The offer may predate a listener that the ingress already knows, and so will not announce.
+	needsOffer := t.offered == nil || !d.isLeaving && t.offeredAt < now
 	d.err, d.isLeaving = c.remote.newSilenceError(), true
 	if c.remote.hasAlternative(now, d.excluded) {
 		c.stream.Fail(now, d.err)
-	} else if t.offered == nil && !t.retry.isPending && t.machine.canOpen() {
+	} else if needsOffer && !t.retry.isPending && t.machine.canOpen() {
 		t.resolve(now, false)
 	}
 }

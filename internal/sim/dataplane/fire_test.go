@@ -338,7 +338,7 @@ func TestLossOfOneTransitRouterDelaysNoLaterDial(t *testing.T) {
 
 func TestDialLeavesDeadListenerAlthoughItsOfferIsGone(t *testing.T) {
 	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 20 * time.Millisecond {
-		f := newFireScript(t)
+		f := newFireScript(t, func(s *script) { s.client = s.addDevice("", 1) })
 		f.burnDataCenter()
 		first := f.client.dial("alpha", requestPattern)
 		f.runFor(delay)
@@ -389,4 +389,22 @@ func TestProbesOfLateIngressAreBounded(t *testing.T) {
 	if t.Logf("%+v", *counts); counts.circuitMessages > maxBurst+maxRate*int(duration/time.Second) {
 		t.Errorf("counts = %+v, expected at most %d probes and %d a second", *counts, maxBurst, maxRate)
 	}
+}
+
+func TestDialLeavesDeadListenerForOneThatItsOfferLacks(t *testing.T) {
+	var lateHost *device
+	f := newFireScript(t, func(s *script) {
+		s.client = s.addDevice("", 1)
+		s.addDevice("beta", 9, 10)
+		lateHost = s.addDevice("beta", 3, 4)
+	})
+	lateHost.crash(stateExited)
+	f.runFor(10 * time.Second)
+	f.client.dial("beta", requestPattern)
+	f.runFor(time.Second)
+	lateHost.restart()
+	f.runFor(3 * time.Second)
+	f.burnDataCenter()
+	started := f.client.dial("beta", requestPattern)
+	f.waitUntil("the dial ends", 300*time.Millisecond, func() bool { return errors.Is(started.dialError, apierror.OutcomeUnknown) })
 }
