@@ -7,13 +7,10 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/netip"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
-	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 	"github.com/wirrin-logistics/holdfast/internal/resources"
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
@@ -55,36 +52,19 @@ func PipeWithActivity(ctx context.Context, incoming, outgoing net.Conn, touch fu
 // serveConnections makes room for a connection beyond limit by aborting
 // the idlest one of the source address that has the most. handle calls touch whenever its connection carries data.
 func serveConnections(ctx context.Context, listener net.Listener, limit int, handle func(ctx context.Context, conn net.Conn, touch func())) error {
-	var (
-		handlers sync.WaitGroup
-		// mutex guards table, and is a leaf.
-		mutex sync.Mutex
-		table = fairtable.New[netip.Addr, net.Conn, context.CancelFunc](limit)
-	)
-	defer handlers.Wait()
+	connections := NewTaskTable(limit)
+	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	runLocked := func(change func(net.Conn), conn net.Conn) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		change(conn)
-	}
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			connContext, abort := context.WithCancel(ctx)
-			mutex.Lock()
-			abortEvicted, didEvict := table.Add(getClientAddress(conn).Addr(), conn, abort)
-			mutex.Unlock()
-			if didEvict {
-				abortEvicted()
-			}
-			handlers.Go(func() {
-				defer abort()
-				defer runLocked(table.Remove, conn)
-				defer context.AfterFunc(connContext, func() { relay.Abort(conn) })()
-				handle(connContext, conn, func() { runLocked(table.Touch, conn) })
-			})
+			task := connections.Start(ctx, getClientAddress(conn).Addr())
+			go func() {
+				defer task.Finish()
+				defer context.AfterFunc(task.Context, func() { relay.Abort(conn) })()
+				handle(task.Context, conn, task.Touch)
+			}()
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 			time.Sleep(acceptRetryDelay)
 		case ctx.Err() != nil, errors.Is(err, net.ErrClosed):

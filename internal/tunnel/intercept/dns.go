@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
+	"github.com/wirrin-logistics/holdfast/internal/tunnel"
 )
 
 const (
@@ -34,7 +35,7 @@ type redirect struct {
 type dnsService struct {
 	tunnel               *Tunnel
 	stack                *packetStack
-	queries, connections *taskTable
+	queries, connections *tunnel.TaskTable
 	// listeners holds the sockets for each redirect, and for the zero value those of the tunnel's own addresses.
 	listeners map[redirect][]io.Closer
 }
@@ -42,7 +43,7 @@ type dnsService struct {
 // startDNS serves DNS over UDP and TCP, inside the device and at options.DNSListen.
 func startDNS(t *Tunnel, stack *packetStack) (*dnsService, error) {
 	s := &dnsService{
-		tunnel: t, stack: stack, queries: newTaskTable(maxForwardedQueries), connections: newTaskTable(maxDNSConnections),
+		tunnel: t, stack: stack, queries: tunnel.NewTaskTable(maxForwardedQueries), connections: tunnel.NewTaskTable(maxDNSConnections),
 		listeners: map[redirect][]io.Closer{},
 	}
 	if err := stack.AddAddress(t.options.getDNSAddress()); err != nil {
@@ -162,7 +163,7 @@ func (s *dnsService) handleQuery(writer dns.ResponseWriter, query *dns.Msg, serv
 			servers = slices.DeleteFunc(slices.Clone(*s.tunnel.nameServers.Load()), s.isOwnAddress)
 		}
 		pending := s.queries.Start(s.stack.ctx, client)
-		encoded := forwardQuery(pending.ctx, network, servers, query)
+		encoded := forwardQuery(pending.Context, network, servers, query)
 		pending.Finish()
 		if encoded == nil {
 			return
@@ -215,7 +216,7 @@ func toClientAddress(socketAddress net.Addr) netip.AddrPort {
 // boundedListener closes the connections that its table displaces.
 type boundedListener struct {
 	net.Listener
-	connections *taskTable
+	connections *tunnel.TaskTable
 }
 
 func (l boundedListener) Accept() (net.Conn, error) {
@@ -224,7 +225,7 @@ func (l boundedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	accepted := l.connections.Start(context.Background(), toClientAddress(conn.RemoteAddr()).Addr())
-	context.AfterFunc(accepted.ctx, func() { conn.Close() })
+	context.AfterFunc(accepted.Context, func() { conn.Close() })
 	return &boundedConn{conn, sync.OnceFunc(accepted.Finish)}, nil
 }
 

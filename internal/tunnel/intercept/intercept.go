@@ -31,8 +31,10 @@ const (
 	deviceMTU = 65000
 	// minReconcileInterval bounds the work that a burst of changes to the system causes.
 	minReconcileInterval = 100 * time.Millisecond
-	// maxReconcileInterval bounds the life of a change that the system does not report.
-	maxReconcileInterval = 5 * time.Second
+	// After a change, the system is checked again at intervals that double from firstRecheckInterval, because
+	// a service that is starting does not report when it is ready.
+	firstRecheckInterval = time.Second
+	maxRecheckInterval   = 30 * time.Second
 )
 
 // DefaultRange is reserved for benchmarks by RFC 2544, so it occurs neither on the Internet nor on most LANs.
@@ -219,7 +221,7 @@ func (t *Tunnel) startResolver(service *dnsService) error {
 
 func (t *Tunnel) maintainSystem(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(minReconcileInterval), 3)
-	for limiter.Wait(ctx) == nil {
+	for interval := firstRecheckInterval; limiter.Wait(ctx) == nil; {
 		t.mutex.Lock()
 		changes := t.system.WatchChanges()
 		t.reconcileRoutes()
@@ -228,7 +230,9 @@ func (t *Tunnel) maintainSystem(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-changes:
-		case <-time.After(maxReconcileInterval):
+			interval = firstRecheckInterval
+		case <-time.After(interval):
+			interval = min(2*interval, maxRecheckInterval)
 		}
 	}
 }

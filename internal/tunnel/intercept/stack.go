@@ -26,6 +26,8 @@ import (
 const (
 	nicID         = 1
 	maxPacketSize = 65535
+	// firstPartSize holds the IP and TCP headers of any packet.
+	firstPartSize = 128
 )
 
 // device is a TUN device.
@@ -54,7 +56,8 @@ type packetStack struct {
 	flows     *tunnel.Flows
 	logger    *slog.Logger
 	// connections holds each TCP connection that is being dialed or relayed, and handshakes those that await an ACK.
-	connections, handshakes *taskTable
+	connections, handshakes *tunnel.TaskTable
+	windows                 windowBudget
 	// datagramCount supplies the IP fragment IDs of UDP replies.
 	datagramCount atomic.Uint32
 }
@@ -62,7 +65,7 @@ type packetStack struct {
 func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dial tunnel.DialFunc, logger *slog.Logger) (*packetStack, error) {
 	s := &packetStack{
 		ctx: ctx, findRoute: findRoute, dial: dial, logger: logger,
-		connections: newTaskTable(tunnel.MaxConnections), handshakes: newTaskTable(maxHandshakes),
+		connections: tunnel.NewTaskTable(tunnel.MaxConnections), handshakes: tunnel.NewTaskTable(maxHandshakes),
 		link: &deviceLink{Endpoint: channel.New(0, deviceMTU, ""), device: device},
 		stack: stack.New(stack.Options{
 			NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
@@ -90,7 +93,7 @@ func newPacketStack(ctx context.Context, device device, findRoute routeFunc, dia
 	}
 	s.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nicID}, {Destination: header.IPv6EmptySubnet, NIC: nicID}})
 	// The forwarder's own limit drops the newest SYN, so it is above that of s.connections.
-	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, minWindow, 2*tunnel.MaxConnections, s.handleConnect).HandlePacket)
+	s.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(s.stack, 2*minWindow, 2*tunnel.MaxConnections, s.handleConnect).HandlePacket)
 	s.stack.SetTransportProtocolHandler(udp.ProtocolNumber, s.handleDatagram)
 	return s, nil
 }
@@ -141,7 +144,12 @@ func (s *packetStack) deliverPacket(data []byte) {
 	if header.IPVersion(data) == header.IPv6Version {
 		protocol = ipv6.ProtocolNumber
 	}
-	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(data)})
+	// The stack rounds each part up to a power of two, which a window's worth of data and its headers would just exceed.
+	payload := buffer.MakeWithData(data[:min(len(data), firstPartSize)])
+	if len(data) > firstPartSize {
+		_ = payload.Append(buffer.NewViewWithData(data[firstPartSize:]))
+	}
+	packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: payload})
 	s.link.InjectInbound(protocol, packet)
 	packet.DecRef()
 }

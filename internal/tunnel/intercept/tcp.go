@@ -20,14 +20,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/tunnel/relay"
 )
 
-// A new connection's window in either direction is windowBudget divided by the number of
-// connections, within these limits. maxWindow covers 2 ms of a gigabit LAN.
-const (
-	windowBudget = 64 << 20
-	minWindow    = 32 << 10
-	maxWindow    = 256 << 10
-)
-
 const (
 	// maxHandshakes bounds the SYN-ACKs that await their ACK. Each holds a connection to a server.
 	maxHandshakes = 1024
@@ -48,32 +40,30 @@ func (s *packetStack) handleConnect(request *tcp.ForwarderRequest) {
 	}
 	connection := s.connections.Start(s.ctx, source.Addr())
 	defer connection.Finish()
-	outgoing, err := s.dial.DialFor(connection.ctx, source, address.TCP, route, s.logger)
+	outgoing, err := s.dial.DialFor(connection.Context, source, address.TCP, route, s.logger)
 	if err != nil {
-		if connection.ctx.Err() == nil {
+		if connection.Context.Err() == nil {
 			s.logger.Warn("dial failed", "client", source, "destination", route.Destination.String(), "error", err)
 		}
 		request.Complete(true)
 		return
 	}
 	incoming := &streamConn{}
-	endpoint, handshakeError := s.completeHandshake(connection.ctx, source.Addr(), request, &incoming.events)
+	endpoint, handshakeError := s.completeHandshake(connection.Context, source.Addr(), request, &incoming.events)
 	request.Complete(handshakeError != nil)
 	if handshakeError != nil {
 		relay.Abort(outgoing)
 		return
 	}
-	window := int64(min(max(windowBudget/max(s.connections.Len(), 1), minWindow), maxWindow))
-	endpoint.SocketOptions().SetSendBufferSize(window, true)
-	// The stack advertises half of its receive buffer.
-	endpoint.SocketOptions().SetReceiveBufferSize(2*window, true)
+	incoming.window = s.windows.open(endpoint.SocketOptions(), s.connections.Len())
+	defer incoming.window.close()
 	endpoint.SocketOptions().SetKeepAlive(true)
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(relay.KeepAlive.Idle)))
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(relay.KeepAlive.Interval)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, relay.KeepAlive.Count)
 	incoming.endpoint = endpoint
 	incoming.TCPConn = gonet.NewTCPConn(&incoming.events, endpoint)
-	tunnel.PipeWithActivity(connection.ctx, incoming, outgoing, connection.Touch, s.logger)
+	tunnel.PipeWithActivity(connection.Context, incoming, outgoing, connection.Touch, s.logger)
 }
 
 // completeHandshake fails when ctx ends, after handshakeTimeout, or when a newer handshake displaces this one.
@@ -85,7 +75,7 @@ func (s *packetStack) completeHandshake(ctx context.Context, client netip.Addr, 
 	returned := make(chan struct{})
 	defer close(returned)
 	// CreateEndpoint has no context, but gives up at a notification. It misses those that precede its wait.
-	defer context.AfterFunc(handshake.ctx, func() {
+	defer context.AfterFunc(handshake.Context, func() {
 		for {
 			events.Notify(waiter.WritableEvents)
 			select {
@@ -105,6 +95,7 @@ func (s *packetStack) WaitForConnections() { s.connections.Wait() }
 type streamConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
+	window   *window
 	events   waiter.Queue
 	isClosed atomic.Bool
 }
@@ -112,11 +103,18 @@ type streamConn struct {
 // Read returns io.EOF only after a FIN. The stack reports a reset to one call, and then an end of data.
 func (c *streamConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.TCPConn.Read(buffer)
+	c.window.addProgress(byteCount)
 	if errors.Is(err, io.EOF) && c.isClosed.Load() {
 		err = net.ErrClosed
 	} else if errors.Is(err, io.EOF) && tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
 		err = syscall.ECONNRESET
 	}
+	return byteCount, err
+}
+
+func (c *streamConn) Write(data []byte) (int, error) {
+	byteCount, err := c.TCPConn.Write(data)
+	c.window.addProgress(byteCount)
 	return byteCount, err
 }
 

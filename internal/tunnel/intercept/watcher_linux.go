@@ -70,7 +70,7 @@ func (w *watcher) addSource(descriptor int) {
 
 // WatchChanges renews the watches, because a file may have been replaced or a directory created.
 func (w *watcher) WatchChanges() <-chan struct{} {
-	for _, path := range []string{resolvConfPath, filepath.Dir(resolvConfPath), resolvedDirectory, resolvedDirectory + "/netif"} {
+	for _, path := range []string{resolvConfPath, filepath.Dir(resolvConfPath), filepath.Dir(resolvedDirectory), resolvedDirectory, resolvedDirectory + "/netif"} {
 		_, _ = unix.InotifyAddWatch(w.inotify, path, unix.IN_CLOSE_WRITE|unix.IN_CREATE|unix.IN_MOVED_TO|unix.IN_DELETE|unix.IN_DELETE_SELF)
 	}
 	return w.changes

@@ -1,45 +1,43 @@
-package intercept
+package tunnel
 
 import (
 	"context"
 	"net/netip"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 )
 
-// taskTable bounds the connections, handshakes or queries in progress. At its limit, a new
+// TaskTable bounds the connections, handshakes or queries in progress. At its limit, a new
 // one cancels the idlest of the client that has the most. It is safe for concurrent use.
-type taskTable struct {
+type TaskTable struct {
 	// mutex guards the fields below, and is a leaf in every lock order.
 	mutex sync.Mutex
-	tasks *fairtable.Table[netip.Addr, *task, *task]
+	tasks *fairtable.Table[netip.Addr, *Task, *Task]
 	// runningCount also counts the tasks that were canceled and have not finished. finished signals its decrease.
 	runningCount int
 	finished     sync.Cond
 }
 
-type task struct {
-	// ctx ends when the task is displaced or finished.
-	ctx    context.Context
-	cancel context.CancelFunc
-	table  *taskTable
-	// touchedAt is the Unix time in seconds at which the table last noted a use.
-	touchedAt atomic.Int64
+// Task is an entry of a TaskTable.
+type Task struct {
+	// Context ends when the task is displaced or finished.
+	Context context.Context
+	cancel  context.CancelFunc
+	table   *TaskTable
 }
 
-func newTaskTable(limit int) *taskTable {
-	table := &taskTable{tasks: fairtable.New[netip.Addr, *task, *task](limit)}
+// NewTaskTable returns an empty table for limit tasks.
+func NewTaskTable(limit int) *TaskTable {
+	table := &TaskTable{tasks: fairtable.New[netip.Addr, *Task, *Task](limit)}
 	table.finished.L = &table.mutex
 	return table
 }
 
 // Start never refuses. The caller must call Finish once.
-func (t *taskTable) Start(ctx context.Context, client netip.Addr) *task {
-	started := &task{table: t}
-	started.ctx, started.cancel = context.WithCancel(ctx)
+func (t *TaskTable) Start(ctx context.Context, client netip.Addr) *Task {
+	started := &Task{table: t}
+	started.Context, started.cancel = context.WithCancel(ctx)
 	t.mutex.Lock()
 	t.runningCount++
 	evicted, didEvict := t.tasks.Add(client, started, started)
@@ -50,14 +48,15 @@ func (t *taskTable) Start(ctx context.Context, client netip.Addr) *task {
 	return started
 }
 
-func (t *taskTable) Len() int {
+// Len does not count displaced tasks.
+func (t *TaskTable) Len() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.tasks.Len()
 }
 
 // Wait returns once every task has finished.
-func (t *taskTable) Wait() {
+func (t *TaskTable) Wait() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for t.runningCount > 0 {
@@ -65,16 +64,15 @@ func (t *taskTable) Wait() {
 	}
 }
 
-// Touch notes a use. It takes the table's lock at most once a second.
-func (t *task) Touch() {
-	if now := time.Now().Unix(); t.touchedAt.Swap(now) != now {
-		t.table.mutex.Lock()
-		defer t.table.mutex.Unlock()
-		t.table.tasks.Touch(t)
-	}
+// Touch makes the task the most recently used.
+func (t *Task) Touch() {
+	t.table.mutex.Lock()
+	defer t.table.mutex.Unlock()
+	t.table.tasks.Touch(t)
 }
 
-func (t *task) Finish() {
+// Finish ends the context and frees the entry.
+func (t *Task) Finish() {
 	t.cancel()
 	t.table.mutex.Lock()
 	defer t.table.mutex.Unlock()
