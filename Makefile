@@ -6,7 +6,7 @@ PROTO_TOOLS := github.com/bufbuild/buf/cmd/buf@v1.76.0 \
 	github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
 BIN := $(CURDIR)/bin
 
-.PHONY: build cross demo test lint generate
+.PHONY: build cross demo test test-wine lint generate
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -32,6 +32,10 @@ test:
 	go test -count 1 ./internal/sim/dataplane
 	go test -race -count 1 -timeout 30m -skip '^TestPromises$$' ./test/promises
 	go test -count 1 -timeout 30m -run '^TestPromises$$' ./test/promises
+
+# Runs the Windows executable. It needs the Debian packages wine, wine64 and binutils-mingw-w64-x86-64.
+test-wine:
+	go test -count 1 -run '^TestWindowsExecutable$$' ./test/e2e -wine
 
 lint: bin/golangci-lint
 	go vet ./...

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 const (
@@ -20,6 +22,12 @@ const (
 	groupPermissions fs.FileMode = 0o070
 	otherPermissions fs.FileMode = 0o007
 	maxLinkCount                 = 40
+
+	// pendingSuffix names the newer content of a companion that could not be replaced.
+	pendingSuffix = ".new"
+	// inUseTimeout outlasts another reader or a virus scanner.
+	inUseTimeout       = 2 * time.Second
+	maxInUseRetryDelay = 10 * time.Millisecond
 )
 
 // File is a temporary file that replaces its destination on Commit.
@@ -34,9 +42,60 @@ func Write(path string, content []byte, mode fs.FileMode) error {
 	return writeLike(path, path, content, mode)
 }
 
+// Read returns the content of a file that another process may be replacing.
+func Read(path string) (content []byte, err error) {
+	err = retryWhileInUse(func() (err error) {
+		content, err = os.ReadFile(path)
+		return err
+	})
+	return content, err
+}
+
 // WriteCompanion is Write for a private file that takes the owner of the file at primaryPath.
+// The caller must exclude other writers, and use ReadCompanion and RemoveCompanion.
+//
+// Windows replaces no file that a program has open, and a companion may hold the only valid refresh
+// token. The content then stays beside the file, until a later call succeeds in replacing it.
 func WriteCompanion(path, primaryPath string, content []byte) error {
-	return writeLike(path, primaryPath, content, Private)
+	_, pendingError := os.Lstat(path + pendingSuffix)
+	if pendingError != nil {
+		if err := writeLike(path, primaryPath, content, Private); !isInUse(err) {
+			return err
+		}
+	}
+	if err := writeLike(path+pendingSuffix, primaryPath, content, Private); err != nil {
+		return err
+	}
+	if destination, err := resolveLinks(path); err == nil {
+		_ = os.Rename(path+pendingSuffix, destination)
+	}
+	return nil
+}
+
+// ReadCompanion returns the content of the last WriteCompanion.
+func ReadCompanion(path string) ([]byte, error) {
+	if content, err := Read(path + pendingSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return content, err
+	}
+	return Read(path)
+}
+
+// RemoveCompanion succeeds if the file does not exist.
+func RemoveCompanion(path string) error {
+	for _, name := range []string{path, path + pendingSuffix} {
+		if err := retryWhileInUse(func() error { return os.Remove(name) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func retryWhileInUse(operation func() error) error {
+	for deadline := time.Now().Add(inUseTimeout); ; time.Sleep(rand.N(maxInUseRetryDelay)) {
+		if err := operation(); !isInUse(err) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // CreateCompanion creates an empty file with the owner of the file at
@@ -62,7 +121,7 @@ func (f *File) Commit() error {
 	if err := errors.Join(f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), f.destination); err != nil {
+	if err := retryWhileInUse(func() error { return os.Rename(f.Name(), f.destination) }); err != nil {
 		return err
 	}
 	return syncDirectory(filepath.Dir(f.destination))

@@ -12,13 +12,6 @@ import (
 
 const serviceUserID = 65534
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func requireFile(t *testing.T, path, expectedContent string, expectedMode fs.FileMode, expectedUserID int) {
 	t.Helper()
 	content, err := os.ReadFile(path)

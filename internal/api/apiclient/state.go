@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -72,7 +71,7 @@ func LoadIndex(identityFile, clusterID string) uint64 {
 // readFile returns an empty record if the file is absent or is for another cluster.
 func (s *state) readFile() (stateRecord, error) {
 	empty := stateRecord{Version: stateVersion, ClusterID: s.record.ClusterID}
-	content, err := os.ReadFile(s.path)
+	content, err := atomicfile.ReadCompanion(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return empty, nil
 	}

@@ -10,7 +10,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 )
@@ -124,7 +123,7 @@ func LoadCredentials(path string) (*Credentials, error) {
 }
 
 func loadFile[Content any](path, description string, parse func([]byte) (*Content, error)) (*Content, error) {
-	content, err := os.ReadFile(path)
+	content, err := atomicfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", description, err)
 	}

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -93,16 +91,13 @@ func (t *Tokens) writeFile(identityFile string) error {
 
 // RemoveTokens deletes the tokens of identityFile, if it has any.
 func RemoveTokens(identityFile string) error {
-	if err := os.Remove(identityFile + fileSuffix); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return atomicfile.RemoveCompanion(identityFile + fileSuffix)
 }
 
 // loadTokens returns an error with fs.ErrNotExist if identityFile has no tokens.
 func loadTokens(identityFile string) (*Tokens, error) {
 	path, tokens := identityFile+fileSuffix, &Tokens{}
-	content, err := os.ReadFile(path)
+	content, err := atomicfile.ReadCompanion(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+var shouldUseWine = flag.Bool("wine", false, "run the Windows executable under Wine")
+
+// randomLibraryDefinition stands in for bcryptprimitives.dll, which Go's runtime needs and Wine 8 lacks.
+const randomLibraryDefinition = "LIBRARY bcryptprimitives.dll\nEXPORTS\nProcessPrng = advapi32.SystemFunction036\n"
+
+func requireCommand(t *testing.T, arguments ...string) {
+	t.Helper()
+	// Wine's server inherits the output, so a pipe would never end.
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	requireNoError(t, err)
+	defer output.Close()
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr = output, output
+	if err := command.Run(); err != nil {
+		content, _ := os.ReadFile(output.Name())
+		t.Fatalf("%q: %v\n%s", arguments, err, content)
+	}
+}
+
+func TestWindowsExecutable(t *testing.T) {
+	if !*shouldUseWine {
+		t.Skip("run `make test-wine`")
+	}
+	prefix := t.TempDir()
+	t.Setenv("WINEPREFIX", prefix)
+	t.Setenv("WINEDEBUG", "-all")
+	t.Setenv("WINEDLLOVERRIDES", "mscoree,mshtml=")
+	// This ends the processes of this prefix only.
+	t.Cleanup(func() { _ = exec.Command("sh", "-c", "wineserver --kill; wineserver --wait").Run() })
+	c := startDevCluster(t, "--controllers", "1")
+	executable, fileTests := c.resolvePath("holdfast.exe"), c.resolvePath("atomicfile.exe")
+	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "build", "-o", executable, "../../cmd/holdfast")
+	requireCommand(t, "env", "GOOS=windows", "CGO_ENABLED=0", "go", "test", "-c", "-o", fileTests, "../../internal/atomicfile")
+	requireCommand(t, "wine", "wineboot", "--init")
+	requireCommand(t, "x86_64-w64-mingw32-ld", "--shared", "--entry=0", "-o", filepath.Join(prefix, "drive_c/windows/system32/bcryptprimitives.dll"),
+		c.writeFile("*.def", randomLibraryDefinition))
+
+	requireCommand(t, "wine", fileTests)
+
+	c.applyManifest(`
+{"kind": "Identity", "name": "windows", "attributes": ["scanner"]}
+{"kind": "Policy", "name": "windows-binds", "action": "bind", "identities": {"names": ["windows"]}, "services": {"names": ["wms"]}}
+`).requireExit(0)
+	identity, target, listen := c.resolveIdentity("windows"), c.ports.NextAddress(), c.ports.NextAddress()
+	token := decodeOutput[tokenDocument](c.runAsAdmin("enrollment", "create", "--for", "windows")).Token
+	requireCommand(t, "wine", executable, "enroll", "--token", token, "--out", identity)
+	startEchoServer(t, target)
+	startProcess(t, c.resolvePath("logs/windows-host.log"), "wine", executable, "host", "--identity", identity, "--service", "wms", "--target", target)
+	startProcess(t, c.resolvePath("logs/windows-proxy.log"), "wine", executable, "proxy", "--identity", identity, "--service", "wms", "--listen", listen)
+	waitForEcho(t, listen)
+}
