@@ -2,9 +2,15 @@
 package main
 
 import (
+	"cmp"
+	"net"
 	"os"
 
 	"github.com/wirrin-logistics/holdfast/internal/cli"
+	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 )
 
-func main() { os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr)) }
+func main() {
+	net.DefaultResolver = cmp.Or(netdial.Resolver, net.DefaultResolver)
+	os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}

@@ -156,7 +156,7 @@ func (d Dialer) dialDirect(ctx context.Context, address string) (net.Conn, error
 	if host, _, err := net.SplitHostPort(address); err == nil && d.BeforeLookup != nil {
 		d.BeforeLookup(host)
 	}
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Resolver: Resolver}
 	if d.BeforeConnect != nil {
 		dialer.Control = func(_, resolved string, _ syscall.RawConn) error {
 			if remote, err := netip.ParseAddrPort(resolved); err == nil {
