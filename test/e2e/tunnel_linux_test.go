@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -204,13 +205,23 @@ func TestTunnelFailsClosedUntilRemoved(t *testing.T) {
 	tunnel := s.startTunnel("tunnel")
 	waitForEchoes(t, "start", routes)
 	requireClosed("running")
+	for _, current := range routes {
+		// Nothing listens at this covered port.
+		conn, err := current.dial("udp", "8")
+		requireNoError(t, err)
+		waitUntil(t, convergenceTimeout, "a closed UDP port is refused", func() error {
+			err := exchange(conn, 1000)
+			return checkCondition(errors.Is(err, syscall.ECONNREFUSED), "%+v: error = %v", current, err)
+		})
+		conn.Close()
+	}
 	requireNoError(t, s.laptop.checkOutput("! "+binaryPath+" tunnel --remove", "stop the tunnel"))
 
 	// The paused tunnel cannot repair anything before the check.
 	for _, damage := range []string{
 		"ip link set holdfast0 down; ip link set holdfast0 up", "ip link set holdfast0 down", "ip address flush dev holdfast0",
 		"for family in 4 6; do ip -$family route flush table 18502; done",
-		"for family in 4 6; do for priority in 5191 5194; do ip -$family rule delete priority $priority; done; done",
+		"for family in 4 6; do for priority in 5191 5195; do ip -$family rule delete priority $priority; done; done",
 	} {
 		tunnel.pause()
 		s.laptop.require(damage)
@@ -247,7 +258,8 @@ func TestTunnelRepliesToConnectionsFromCoveredSubnets(t *testing.T) {
 	}
 	s := startGatewaySite(t)
 
-	s.laptop.startEchoServers("10.99.1.2", "fd99::2")
+	// With no address of its own, a UDP server replies from the one that the route selects.
+	s.laptop.startEchoServers("")
 	s.scanner.startEchoServers("192.168.50.2", "fd50::2")
 	local := []route{{nil, coveredIPv4, "10.99.1.2"}, {nil, coveredIPv6, "fd99::2"}}
 	forwarded := []route{{nil, coveredIPv4, "192.168.50.2"}, {nil, coveredIPv6, "fd50::2"}}
@@ -280,10 +292,14 @@ func queryAddress(current route, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return exchangeQuery(conn, name)
+}
+
+func exchangeQuery(conn net.Conn, name string) (string, error) {
 	defer conn.Close()
 	reply, _, err := (&dns.Client{Timeout: exchangeTimeout}).ExchangeWithConn(new(dns.Msg).SetQuestion(name, dns.TypeA), &dns.Conn{Conn: conn})
 	if err != nil || len(reply.Answer) == 0 {
-		return "", fmt.Errorf("query for %s at %s: reply=%v error=%w", name, current.destination, reply, err)
+		return "", fmt.Errorf("query for %s at %s: reply=%v error=%w", name, conn.RemoteAddr(), reply, err)
 	}
 	return dns.Field(reply.Answer[0], 1), nil
 }
@@ -314,6 +330,30 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 	for current, expected := range answers {
 		waitForAnswer(t, current, "label.site12.example.", "198.1")
 		waitForAnswer(t, current, "www.example.", expected)
+	}
+
+	var bound net.Conn
+	s.laptop.enter(func() (err error) {
+		bindToDevice := func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(descriptor uintptr) { _ = syscall.BindToDevice(int(descriptor), "eth0") })
+		}
+		bound, err = (&net.Dialer{Control: bindToDevice}).Dial("udp", "10.99.1.1:53")
+		return err
+	})
+	if ip, err := exchangeQuery(bound, "label.site12.example."); !strings.HasPrefix(ip, "198.1") {
+		t.Errorf("a socket that is bound to eth0 got address=%q error=%v", ip, err)
+	}
+
+	// A client must not inherit the conntrack entry of a forwarded query that had its port, nor the reverse.
+	s.laptop.require("echo 40000 40063 > /proc/sys/net/ipv4/ip_local_port_range")
+	for index := range 400 {
+		name, expected := "www.example.", "192.0.2.80"
+		if index%2 == 0 {
+			name, expected = "label.site12.example.", "198.1"
+		}
+		if ip, err := queryAddress(route{s.laptop, "", "10.99.1.1"}, name); !strings.HasPrefix(ip, expected) {
+			t.Fatalf("query %d: %s has address=%q error=%v, expected %s", index, name, ip, err, expected)
+		}
 	}
 
 	// A power loss ends the guard process too, so resolv.conf stays as it is.

@@ -27,8 +27,10 @@ const (
 // It answers for covered names, and forwards the others to that server alone, so a server that asks another causes no loop.
 type redirect struct {
 	server netip.AddrPort
-	// localTarget serves this machine. forwardedTarget, if valid, serves packets that it forwards.
-	localTarget, forwardedTarget netip.AddrPort
+	// localPort serves this machine, at each of its addresses: a socket that is bound to an interface cannot reach loopback.
+	localPort uint16
+	// forwardedTarget, if valid, serves the packets that this machine forwards.
+	forwardedTarget netip.AddrPort
 }
 
 // dnsService is the tunnel's DNS servers. ListenFor and Close must not be called concurrently.
@@ -117,15 +119,11 @@ func (s *dnsService) ListenFor(servers []netip.AddrPort) ([]redirect, error) {
 }
 
 func (s *dnsService) startRedirect(server netip.AddrPort) (redirect, error) {
-	loopback := netip.IPv6Loopback()
-	if server.Addr().Is4() {
-		loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
-	}
-	local, err := net.ListenUDP(address.UDP, net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0)))
+	local, err := net.ListenUDP(address.UDP, nil)
 	if err != nil {
 		return redirect{}, err
 	}
-	key := redirect{server: server, localTarget: toClientAddress(local.LocalAddr())}
+	key := redirect{server: server, localPort: toClientAddress(local.LocalAddr()).Port()}
 	if server.Addr().Is4() && !server.Addr().IsLoopback() {
 		inside, err := s.stack.ListenUDP(netip.AddrPortFrom(s.tunnel.options.getDNSAddress(), 0))
 		if err != nil {

@@ -35,6 +35,7 @@ const (
 	classifyPriority = -90
 	// firstEphemeralPort is the start of Linux's default ip_local_port_range.
 	firstEphemeralPort = 32768
+	loopbackIndex      = 1
 )
 
 func newFirewallTable(interfaceName string) *nftables.Table {
@@ -89,7 +90,7 @@ func getLastAddress(prefix netip.Prefix) netip.Addr {
 }
 
 func buildFirewallChains(options Options, prefixes []netip.Prefix) []*ruleChain {
-	const original, reply, loopbackIndex, tcpFlagsOffset, tcpFlagACK = 0, 1, 1, 13, 0x10
+	const original, reply, tcpFlagsOffset, tcpFlagACK = 0, 1, 13, 0x10
 	direction, connectionMark, state := loadConntrack(expr.CtKeyDIRECTION), loadConntrack(expr.CtKeyMARK), loadConntrack(expr.CtKeySTATE)
 	isNew := state.hasBits(expr.CtStateBitNEW, expr.CtStateBitNEW)
 	isNotReply, markReply := loadMeta(expr.MetaKeyMARK).hasBits(replyMark, 0), setPacketMark(replyMark, replyMark)

@@ -90,9 +90,12 @@ func exchangeQuery(ctx context.Context, network string, server netip.AddrPort, q
 		return nil
 	}
 	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
 	conn := &dns.Conn{Conn: socket}
 	if network == address.UDP {
+		local := toClientAddress(socket.LocalAddr())
+		deleteUDPFlow(local, server)
+		defer deleteUDPFlow(local, server)
 		// Some servers exceed the size that the query allows.
 		conn.UDPSize = uint16(max(udpSize, dns.DefaultMsgSize))
 	}

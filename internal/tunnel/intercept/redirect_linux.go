@@ -3,12 +3,10 @@ package intercept
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,7 +43,7 @@ func (r *redirectTable) Set(redirects []redirect) (err error) {
 		return fmt.Errorf("redirect DNS queries with nftables: %w", err)
 	}
 	r.redirects = redirects
-	deleteRedirectedFlows()
+	deleteDNSFlows(redirects)
 	return nil
 }
 
@@ -55,22 +53,25 @@ func (r *redirectTable) buildChains(redirects []redirect) []*ruleChain {
 	output.addRule(loadMeta(expr.MetaKeyMARK).hasBits(forwardedQueryMark, forwardedQueryMark), applyVerdict(expr.VerdictAccept))
 	// A container has a copy of resolv.conf, and its queries are forwarded.
 	prerouting := newBaseChain("prerouting", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, redirectPriority)
+	input := newBaseChain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, redirectPriority)
+	matchPort := func(port uint16) statement {
+		return append(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(destinationPortOffset, 2).equals(encodePort(port)...)...)
+	}
 	for _, entry := range redirects {
-		isQuery := slices.Concat(matchDestination(entry.server.Addr()), matchProtocol(unix.IPPROTO_UDP),
-			loadTransportBytes(destinationPortOffset, 2).equals(encodePort(entry.server.Port())...))
-		addTranslation := func(chain *ruleChain, target netip.AddrPort) {
-			chain.addRule(isQuery, setConnectionMark(redirectedMark), statement{
-				&expr.Immediate{Register: register, Data: target.Addr().AsSlice()},
-				&expr.Immediate{Register: portRegister, Data: encodePort(target.Port())},
-				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(getIPVersion(target.Addr()).protocol), RegAddrMin: register, RegProtoMin: portRegister},
+		version := getIPVersion(entry.server.Addr())
+		addTranslation := func(chain *ruleChain, loadAddress statement, port uint16) {
+			chain.addRule(matchDestination(entry.server.Addr()), matchPort(entry.server.Port()), setConnectionMark(redirectedMark), loadAddress, statement{
+				&expr.Immediate{Register: portRegister, Data: encodePort(port)},
+				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(version.protocol), RegAddrMin: register, RegProtoMin: portRegister},
 			})
 		}
-		addTranslation(output, entry.localTarget)
-		if entry.forwardedTarget.IsValid() {
-			addTranslation(prerouting, entry.forwardedTarget)
+		addTranslation(output, version.loadAddress(version.sourceOffset), entry.localPort)
+		if target := entry.forwardedTarget; target.IsValid() {
+			addTranslation(prerouting, statement{&expr.Immediate{Register: register, Data: target.Addr().AsSlice()}}, target.Port())
 		}
+		input.addRule(matchPort(entry.localPort), loadMeta(expr.MetaKeyIIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)), applyVerdict(expr.VerdictDrop))
 	}
-	return []*ruleChain{output, prerouting}
+	return []*ruleChain{output, prerouting, input}
 }
 
 func (r *redirectTable) Close() error {
@@ -78,21 +79,6 @@ func (r *redirectTable) Close() error {
 		return nil
 	}
 	return errors.Join(r.Set(nil), r.conn.CloseLasting())
-}
-
-// deleteRedirectedFlows keeps a resolver that reuses its socket from being translated to a closed port.
-// It has no effect on a kernel without conntrack, which has no such flows.
-func deleteRedirectedFlows() {
-	for _, family := range []netlink.InetFamily{unix.AF_INET, unix.AF_INET6} {
-		_, _ = netlink.ConntrackDeleteFilters(netlink.ConntrackTable, family, redirectedFlowFilter{})
-	}
-}
-
-type redirectedFlowFilter struct{}
-
-// MatchConntrackFlow implements netlink.CustomConntrackFilter.
-func (redirectedFlowFilter) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
-	return flow.Mark&redirectedMark != 0 && flow.Forward.DstPort == dnsPort
 }
 
 // markForwardedQuery exempts a socket from redirection. It needs CAP_NET_ADMIN, without which nothing is redirected.

@@ -158,7 +158,7 @@ func (r *resolvConf) Close() error {
 
 // RestoreResolver removes what the tunnel on an interface has added to resolv.conf, and the state of its redirected queries.
 func RestoreResolver(interfaceName string) error {
-	deleteRedirectedFlows()
+	deleteDNSFlows(nil)
 	return editFile(resolvConfPath, newMarker(interfaceName).undo)
 }
 

@@ -59,6 +59,10 @@ func (r *resolver) SetResolver(settings resolverSettings) error {
 	if redirectError == nil {
 		redirectError = r.redirects.Set(redirects)
 	}
+	if redirectError != nil {
+		// Only the table keeps other machines from those sockets.
+		_, _ = settings.listenFor(nil)
+	}
 	// systemd-resolved owns its files, and would take the tunnel in any other for its own upstream server.
 	if isStubConfigured || (usesStub || isResolvedFile) && redirectError == nil {
 		return errors.Join(redirectError, r.file.Restore())

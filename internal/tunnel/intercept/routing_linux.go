@@ -20,6 +20,7 @@ const routingTable = 18502
 const (
 	replyPriority = 5190 + iota
 	outboundPriority
+	udpServerPriority
 	sourcePriority
 	boundSocketPriority
 	lookupPriority
@@ -105,7 +106,7 @@ func reconcileRoutes(interfaceName string, linkIndex int, prefixes []netip.Prefi
 //
 // A local socket that has another address skips the table, because the kernel routes a SYN-ACK, and checks
 // the reverse path of a SYN, before the firewall sees either. The firewall then marks those of its packets
-// that are not replies. Without a firewall there is no such exception.
+// that are not replies. So does a UDP server, whose reply would get the device's address. Without a firewall there is no such exception.
 func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) {
 	for _, deviceAddress := range deviceAddresses {
 		newRule := func(priority int, source netip.Prefix, mark uint32) *netlink.Rule {
@@ -122,6 +123,9 @@ func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) 
 				rule.Type = nl.FR_ACT_NOP
 			case boundSocketPriority:
 				rule.IifName, rule.Goto = "lo", skipTargetPriority
+			case udpServerPriority:
+				rule.IPProto, rule.Sport = unix.IPPROTO_UDP, netlink.NewRulePortRange(1, firstEphemeralPort-1)
+				rule.IifName, rule.Goto = "lo", skipTargetPriority
 			case replyPriority:
 				rule.Goto = skipTargetPriority
 			default:
@@ -134,7 +138,7 @@ func reconcileRules(deviceAddresses []netip.Addr, hasFirewall bool) (err error) 
 			newRule(lookupPriority, anySource, 0), newRule(lastResortPriority, anySource, 0), newRule(skipTargetPriority, anySource, 0),
 			newRule(outboundPriority, anySource, outboundMark), newRule(sourcePriority, toHostPrefix(deviceAddress), 0),
 		}
-		exceptions := []*netlink.Rule{newRule(replyPriority, anySource, replyMark)}
+		exceptions := []*netlink.Rule{newRule(replyPriority, anySource, replyMark), newRule(udpServerPriority, anySource, 0)}
 		if deviceAddress.Is4() {
 			// An IPv4 socket that has no address yet has the source 0.0.0.0.
 			rules = append(rules, newRule(sourcePriority, toHostPrefix(netip.IPv4Unspecified()), 0))

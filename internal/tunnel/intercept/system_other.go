@@ -4,6 +4,7 @@ package intercept
 
 import (
 	"fmt"
+	"net/netip"
 	"runtime"
 )
 
@@ -18,3 +19,5 @@ func RestoreResolver(string) error { return errUnsupported }
 func Remove(string) error { return errUnsupported }
 
 func markForwardedQuery(uintptr) {}
+
+func deleteUDPFlow(_, _ netip.AddrPort) {}
