@@ -1,5 +1,7 @@
 # The tunnel: routes, names and the packet path
 
+The routes and `resolv.conf` have since changed: see [the tunnel fails closed](tunnel-fail-closed.md).
+
 A warehouse's programs and devices cannot be repointed to localhost. They need their usual names and addresses, and UDP.
 
 ## Routes that cannot outlive the process

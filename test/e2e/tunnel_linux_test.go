@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/vishvananda/netlink"
 )
 
 const (
@@ -356,15 +357,30 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 		}
 	}
 
-	// A power loss ends the guard process too, so resolv.conf stays as it is.
+	// A power loss ends the guard process too, so resolv.conf stays as it is, and it empties conntrack.
 	edited := s.laptop.require("cat /etc/resolv.conf")
 	for _, guard := range strings.Fields(s.laptop.require(fmt.Sprintf("cat /proc/%d/task/*/children", tunnel.handle.Pid))) {
 		s.laptop.require("kill -KILL " + guard)
 	}
-	requireNoError(t, tunnel.handle.Signal(syscall.SIGKILL))
+	tunnel.kill()
+	s.laptop.enter(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
 	for current, expected := range answers {
 		waitForAnswer(t, current, "www.example.", expected)
 	}
+	for name, isCovered := range map[string]bool{
+		"a.site12.example.": true, "Label-3.Hall.SITE12.example.": true, "wms.corp.example.": true,
+		"site12.example.": false, "a.site13.example.": false, "a-site12.example.": false, "a.wms.corp.example.": false, "a.site12.example.org.": false,
+	} {
+		for _, server := range []string{"10.99.1.1", "127.0.0.2", "fd99::1"} {
+			if ip, err := queryAddress(route{s.laptop, "", server}, name); (err != nil) != isCovered {
+				t.Errorf("without the tunnel, %s at %s has address=%q error=%v, expected a failure: %t", name, server, ip, err, isCovered)
+			}
+		}
+	}
 	requireNoError(t, s.laptop.checkOutput("cat /etc/resolv.conf", edited))
 	requireNoError(t, s.laptop.checkOutput("getent hosts www.example", "192.0.2.80"))
+	// An operator saves a firewall by listing it.
+	s.laptop.require("! command -v nft || { nft list ruleset > ruleset; grep -q holdfast ruleset; unshare --net nft -f ruleset; }")
+	s.removeTunnel()
+	requireNoError(t, s.laptop.checkOutput("getent hosts a.site12.example", "192.0.2.80"))
 }

@@ -2,10 +2,8 @@ package intercept
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -45,25 +43,16 @@ func newFirewallTable(interfaceName string) *nftables.Table {
 // reconcileFirewall maintains the table that tells replies from other packets for covered addresses, and drops
 // the others unless they leave through a tunnel. It outlives the process. prefixes must be sorted and disjoint.
 func reconcileFirewall(options Options, prefixes []netip.Prefix) error {
-	conn, table := &nftables.Conn{}, newFirewallTable(options.Interface)
-	chains := buildFirewallChains(options, prefixes)
-	isDamaged := func(chain *ruleChain) bool {
-		rules, err := conn.GetRules(table, &chain.Chain)
-		return err != nil || len(rules) != len(chain.rules)
-	}
-	if !slices.ContainsFunc(chains, isDamaged) {
+	table, chains := newFirewallTable(options.Interface), buildFirewallChains(options, prefixes)
+	if hasChains(table, chains...) {
 		return nil
 	}
-	queueDeletion(conn, table)
-	conn.AddTable(table)
+	var sets []filledSet
 	for _, version := range []ipVersion{ipVersion4, ipVersion6} {
-		set := &nftables.Set{Table: table, Name: version.getSetName(), KeyType: version.addressType, Interval: true, Constant: true}
-		if err := conn.AddSet(set, listIntervals(version, prefixes)); err != nil {
-			return err
-		}
+		set := &nftables.Set{Name: version.getSetName(), KeyType: version.addressType, Interval: true, Constant: true}
+		sets = append(sets, filledSet{set, listIntervals(version, prefixes)})
 	}
-	queueChains(conn, table, chains)
-	return conn.Flush()
+	return replaceTable(table, sets, chains...)
 }
 
 func (v ipVersion) getSetName() string { return "covered_" + v.addressType.Name }
@@ -95,7 +84,6 @@ func buildFirewallChains(options Options, prefixes []netip.Prefix) []*ruleChain 
 	isNew := state.hasBits(expr.CtStateBitNEW, expr.CtStateBitNEW)
 	isNotReply, markReply := loadMeta(expr.MetaKeyMARK).hasBits(replyMark, 0), setPacketMark(replyMark, replyMark)
 
-	// The name holds a digest of the prefixes, so that a table for other prefixes counts as damaged.
 	digest := sha256.Sum256(fmt.Append(nil, options.Range, prefixes))
 	classify := &ruleChain{Chain: nftables.Chain{Name: fmt.Sprintf("classify_%x", digest[:8])}}
 	classify.addRule(setPacketMark(replyMark|outboundMark, 0))
@@ -109,34 +97,23 @@ func buildFirewallChains(options Options, prefixes []netip.Prefix) []*ruleChain 
 
 	prerouting := newBaseChain("prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, classifyPriority)
 	// No connection starts in the tunnel, so conntrack had forgotten this one.
-	prerouting.addRule(loadMeta(expr.MetaKeyIIFGROUP).equals(encodeNative(deviceGroup)...), isNew, setConnectionMark(reversedMark))
+	prerouting.addRule(matchDevice(expr.MetaKeyIIFGROUP), isNew, setConnectionMark(reversedMark))
 	output := newBaseChain("output", nftables.ChainTypeRoute, nftables.ChainHookOutput, classifyPriority)
 	postrouting := newBaseChain("postrouting", nftables.ChainTypeFilter, nftables.ChainHookPostrouting, classifyPriority)
 	for _, chain := range []*ruleChain{output, postrouting} {
-		chain.addRule(loadMeta(expr.MetaKeyOIFGROUP).equals(encodeNative(deviceGroup)...), applyVerdict(expr.VerdictAccept))
+		chain.addRule(matchDevice(expr.MetaKeyOIFGROUP), applyVerdict(expr.VerdictAccept))
 		chain.addRule(loadMeta(expr.MetaKeyOIF).equals(encodeNative(loopbackIndex)...), applyVerdict(expr.VerdictAccept))
 	}
 	for _, version := range []ipVersion{ipVersion4, ipVersion6} {
 		isCovered := append(version.loadAddress(version.destinationOffset), &expr.Lookup{SourceRegister: register, SetName: version.getSetName()})
-		callClassify := statement{&expr.Verdict{Kind: expr.VerdictJump, Chain: classify.Name}}
-		prerouting.addRule(isCovered, callClassify)
+		prerouting.addRule(isCovered, jumpTo(classify))
 		// A server's connection that is older than this table, such as the SSH session that starts the tunnel.
 		output.addRule(isCovered, isNew, matchProtocol(unix.IPPROTO_TCP),
 			loadTransportBytes(tcpFlagsOffset, 1).transform([]byte{tcpFlagACK}, []byte{0}).equals(tcpFlagACK),
-			loadTransportBytes(0, 2).compare(expr.CmpOpLt, encodePort(firstEphemeralPort)), setConnectionMark(reversedMark))
-		output.addRule(isCovered, callClassify)
+			loadTransportBytes(0, 2).compare(expr.CmpOpLt, encodeBigEndian(firstEphemeralPort)), setConnectionMark(reversedMark))
+		output.addRule(isCovered, jumpTo(classify))
 		output.addRule(isCovered, isNotReply, setPacketMark(outboundMark, outboundMark))
 		postrouting.addRule(isCovered, isNotReply, applyVerdict(expr.VerdictDrop))
 	}
 	return []*ruleChain{classify, prerouting, output, postrouting}
-}
-
-func removeFirewall(interfaceName string) error {
-	conn := &nftables.Conn{}
-	queueDeletion(conn, newFirewallTable(interfaceName))
-	// A kernel without nftables has no table either.
-	if err := conn.Flush(); err != nil && !errors.Is(err, unix.EPROTONOSUPPORT) && !errors.Is(err, unix.EOPNOTSUPP) {
-		return fmt.Errorf("delete the nftables table of interface=%q: %w", interfaceName, err)
-	}
-	return nil
 }

@@ -94,6 +94,8 @@ type system interface {
 	ListLocalSubnets() ([]netip.Prefix, error)
 	// SetResolver sends the queries for at least the covered names to the tunnel.
 	SetResolver(settings resolverSettings) error
+	// FilterNames keeps the queries for the addresses of names from the name servers, also once the device has gone.
+	FilterNames(names coveredNames) error
 	// ListNameServers returns the servers to forward queries to, and the others that the system uses.
 	ListNameServers() (forwarders, others []netip.AddrPort)
 	// WatchChanges returns a channel that receives a value when something that the other methods read or set may have changed.
@@ -130,7 +132,8 @@ type Tunnel struct {
 	// subnets is what to intercept, before exclusions.
 	subnets []netip.Prefix
 	// resolver has no listenFor until the DNS server runs, so that queries may be sent to it.
-	resolver resolverSettings
+	resolver     resolverSettings
+	coveredNames coveredNames
 	// excludedAddresses is never routed to the device.
 	excludedAddresses map[netip.Addr]bool
 	// routeWarnings and resolverWarnings hold the problems that the last reconcile found, which are not logged again.
@@ -250,12 +253,13 @@ func (t *Tunnel) SetServices(services []Service) {
 }
 
 func (t *Tunnel) adoptServices(services []Service) {
-	table, names := BuildTable(services, t.options.Logger), listExactNames(services)
-	t.names.Reserve(names)
+	table := BuildTable(services, t.options.Logger)
+	t.coveredNames = listCoveredNames(services)
+	t.names.Reserve(t.coveredNames.exact)
 	t.table.Store(table)
 	t.subnets = table.ListSubnets()
 	t.resolver.domains = table.ListDomains()
-	t.resolver.hasSingleLabelName = slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(name, ".") })
+	t.resolver.hasSingleLabelName = slices.ContainsFunc(t.coveredNames.exact, func(name string) bool { return !strings.Contains(name, ".") })
 }
 
 // ExcludeHosts keeps the names or addresses of routers, controllers, an HTTP proxy or an OIDC provider from being intercepted.
@@ -311,9 +315,22 @@ func (t *Tunnel) reconcileRoutes() {
 }
 
 func (t *Tunnel) reconcileResolver() {
-	if t.system != nil && t.resolver.listenFor != nil {
-		t.resolverWarnings = t.logNewProblems(t.resolverWarnings, t.system.SetResolver(t.resolver))
+	if t.system == nil || t.resolver.listenFor == nil {
+		return
 	}
+	problems := []error{t.system.SetResolver(t.resolver)}
+	// While the services are unknown, the last run's filter stays.
+	if table := t.table.Load(); table != nil {
+		names := t.coveredNames
+		for key := range t.excludedNames.Range {
+			if name := key.(string); table.HasHost(address.Host{Name: name}) {
+				names.excluded = append(names.excluded, name)
+			}
+		}
+		slices.Sort(names.excluded)
+		problems = append(problems, t.system.FilterNames(names))
+	}
+	t.resolverWarnings = t.logNewProblems(t.resolverWarnings, problems...)
 }
 
 // logNewProblems logs the problems that are not in previous, and returns all.

@@ -49,6 +49,7 @@ func (s *fakeSystem) SetRoutes(prefixes []netip.Prefix) error {
 func (*fakeSystem) ListLocalSubnets() ([]netip.Prefix, error) { return nil, nil }
 func (s *fakeSystem) ListRoutes() ([]netip.Prefix, error)     { return s.routes, nil }
 func (*fakeSystem) SetResolver(resolverSettings) error        { return nil }
+func (*fakeSystem) FilterNames(coveredNames) error            { return nil }
 func (*fakeSystem) WatchChanges() <-chan struct{}             { return nil }
 func (s *fakeSystem) ListNameServers() (forwarders, others []netip.AddrPort) {
 	return s.nameServers, nil

@@ -2,6 +2,8 @@ package intercept
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -51,6 +53,24 @@ func matchDestination(ip netip.Addr) statement {
 
 func matchProtocol(protocol byte) statement { return loadMeta(expr.MetaKeyL4PROTO).equals(protocol) }
 
+func matchUDPPort(destination uint16) statement {
+	const destinationPortOffset = 2
+	return append(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(destinationPortOffset, 2).equals(encodeBigEndian(destination)...)...)
+}
+
+// matchDevice matches any tunnel's device. key selects the input or the output interface's group.
+func matchDevice(key expr.MetaKey) statement {
+	return loadMeta(key).equals(encodeNative(deviceGroup)...)
+}
+
+func matchForwardedQuery() statement {
+	return loadMeta(expr.MetaKeyMARK).hasBits(forwardedQueryMark, forwardedQueryMark)
+}
+
+func jumpTo(chain *ruleChain) statement {
+	return statement{&expr.Verdict{Kind: expr.VerdictJump, Chain: chain.Name}}
+}
+
 func loadMeta(key expr.MetaKey) statement { return statement{&expr.Meta{Key: key, Register: register}} }
 
 func loadConntrack(key expr.CtKey) statement {
@@ -92,7 +112,7 @@ func applyVerdict(kind expr.VerdictKind) statement { return statement{&expr.Verd
 
 func encodeNative(value uint32) []byte { return binary.NativeEndian.AppendUint32(nil, value) }
 
-func encodePort(port uint16) []byte { return binary.BigEndian.AppendUint16(nil, port) }
+func encodeBigEndian(port uint16) []byte { return binary.BigEndian.AppendUint16(nil, port) }
 
 // ruleChain is a chain with its rules.
 type ruleChain struct {
@@ -123,4 +143,43 @@ func queueChains(conn *nftables.Conn, table *nftables.Table, chains []*ruleChain
 			conn.AddRule(&nftables.Rule{Table: table, Chain: &chain.Chain, Exprs: rule})
 		}
 	}
+}
+
+type filledSet struct {
+	*nftables.Set
+	elements []nftables.SetElement
+}
+
+// hasChains reports whether the kernel has each of chains with as many rules.
+// So a chain's name must hold a digest of whatever its table depends on.
+func hasChains(table *nftables.Table, chains ...*ruleChain) bool {
+	return !slices.ContainsFunc(chains, func(chain *ruleChain) bool {
+		rules, err := new(nftables.Conn).GetRules(table, &chain.Chain)
+		return err != nil || len(rules) != len(chain.rules)
+	})
+}
+
+// replaceTable is one transaction.
+func replaceTable(table *nftables.Table, sets []filledSet, chains ...*ruleChain) error {
+	conn := &nftables.Conn{}
+	queueDeletion(conn, table)
+	conn.AddTable(table)
+	for _, set := range sets {
+		set.Table = table
+		if err := conn.AddSet(set.Set, set.elements); err != nil {
+			return err
+		}
+	}
+	queueChains(conn, table, chains)
+	return conn.Flush()
+}
+
+func removeTable(table *nftables.Table) error {
+	conn := &nftables.Conn{}
+	queueDeletion(conn, table)
+	// A kernel without nftables has no table either.
+	if err := conn.Flush(); err != nil && !errors.Is(err, unix.EPROTONOSUPPORT) && !errors.Is(err, unix.EOPNOTSUPP) {
+		return fmt.Errorf("delete nftables table=%q: %w", table.Name, err)
+	}
+	return nil
 }

@@ -48,20 +48,17 @@ func (r *redirectTable) Set(redirects []redirect) (err error) {
 }
 
 func (r *redirectTable) buildChains(redirects []redirect) []*ruleChain {
-	const destinationPortOffset, portRegister = 2, unix.NFT_REG_2
+	const portRegister = unix.NFT_REG_2
 	output := newBaseChain("output", nftables.ChainTypeNAT, nftables.ChainHookOutput, redirectPriority)
-	output.addRule(loadMeta(expr.MetaKeyMARK).hasBits(forwardedQueryMark, forwardedQueryMark), applyVerdict(expr.VerdictAccept))
+	output.addRule(matchForwardedQuery(), applyVerdict(expr.VerdictAccept))
 	// A container has a copy of resolv.conf, and its queries are forwarded.
 	prerouting := newBaseChain("prerouting", nftables.ChainTypeNAT, nftables.ChainHookPrerouting, redirectPriority)
 	input := newBaseChain("input", nftables.ChainTypeFilter, nftables.ChainHookInput, redirectPriority)
-	matchPort := func(port uint16) statement {
-		return append(matchProtocol(unix.IPPROTO_UDP), loadTransportBytes(destinationPortOffset, 2).equals(encodePort(port)...)...)
-	}
 	for _, entry := range redirects {
 		version := getIPVersion(entry.server.Addr())
 		addTranslation := func(chain *ruleChain, loadAddress statement, port uint16) {
-			chain.addRule(matchDestination(entry.server.Addr()), matchPort(entry.server.Port()), setConnectionMark(redirectedMark), loadAddress, statement{
-				&expr.Immediate{Register: portRegister, Data: encodePort(port)},
+			chain.addRule(matchDestination(entry.server.Addr()), matchUDPPort(entry.server.Port()), setConnectionMark(redirectedMark), loadAddress, statement{
+				&expr.Immediate{Register: portRegister, Data: encodeBigEndian(port)},
 				&expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(version.protocol), RegAddrMin: register, RegProtoMin: portRegister},
 			})
 		}
@@ -69,7 +66,7 @@ func (r *redirectTable) buildChains(redirects []redirect) []*ruleChain {
 		if target := entry.forwardedTarget; target.IsValid() {
 			addTranslation(prerouting, statement{&expr.Immediate{Register: register, Data: target.Addr().AsSlice()}}, target.Port())
 		}
-		input.addRule(matchPort(entry.localPort), loadMeta(expr.MetaKeyIIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)), applyVerdict(expr.VerdictDrop))
+		input.addRule(matchUDPPort(entry.localPort), loadMeta(expr.MetaKeyIIF).compare(expr.CmpOpNeq, encodeNative(loopbackIndex)), applyVerdict(expr.VerdictDrop))
 	}
 	return []*ruleChain{output, prerouting, input}
 }

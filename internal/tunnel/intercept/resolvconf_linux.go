@@ -116,10 +116,8 @@ func (r *resolvConf) ListNameServers() []netip.AddrPort {
 
 // Apply makes the tunnel the first name server.
 func (r *resolvConf) Apply(areOthersRedirected bool) error {
-	if r.guard == nil {
-		if err := r.startGuard(); err != nil {
-			return fmt.Errorf("start the process that restores %s: %w", r.path, err)
-		}
+	if err := r.startGuard(); err != nil {
+		return err
 	}
 	return editFile(r.path, func(content string) string {
 		return newMarker(r.options.Interface).apply(content, r.options.getDNSAddress(), areOthersRedirected)
@@ -131,6 +129,9 @@ func (r *resolvConf) Restore() error { return editFile(r.path, newMarker(r.optio
 
 // startGuard starts a shell in its own session, which neither a signal to this process's group nor one to its name reaches.
 func (r *resolvConf) startGuard() error {
+	if r.guard != nil {
+		return nil
+	}
 	const script = `trap '' HUP INT TERM; read -r line || exec "$@"`
 	guard := exec.Command("/bin/sh", append([]string{"-c", script, "sh"}, r.options.RestoreCommand...)...)
 	guard.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -138,11 +139,11 @@ func (r *resolvConf) startGuard() error {
 	if err == nil {
 		err = guard.Start()
 	}
-	if err == nil {
-		r.guard = guard
-		r.guardInput = input
+	if err != nil {
+		return fmt.Errorf("start the process that restores %s: %w", r.path, err)
 	}
-	return err
+	r.guard, r.guardInput = guard, input
+	return nil
 }
 
 func (r *resolvConf) Close() error {

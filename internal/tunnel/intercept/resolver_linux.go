@@ -2,6 +2,7 @@ package intercept
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -39,6 +40,19 @@ func (r *resolver) ListNameServers() (forwarders, others []netip.AddrPort) {
 	return r.resolved.ListNameServers(), servers
 }
 
+func (r *resolver) FilterNames(names coveredNames) error {
+	if r.options.DNSListen.IsValid() {
+		return nil
+	}
+	servers, _ := r.ListNameServers()
+	// While systemd-resolved starts, its stub is the only known server.
+	servers = slices.DeleteFunc(servers, func(server netip.AddrPort) bool { return server == resolvedStub })
+	if err := reconcileNameFilter(r.options.Interface, names, servers); err != nil {
+		return fmt.Errorf("covered names get public answers while the tunnel is stopped: nftables: %w", err)
+	}
+	return nil
+}
+
 func (r *resolver) SetResolver(settings resolverSettings) error {
 	if r.options.DNSListen.IsValid() {
 		return nil
@@ -62,6 +76,9 @@ func (r *resolver) SetResolver(settings resolverSettings) error {
 	if redirectError != nil {
 		// Only the table keeps other machines from those sockets.
 		_, _ = settings.listenFor(nil)
+	} else if len(redirects) > 0 {
+		// It ends the redirected flows after a crash. Without it they expire in 30 s.
+		_ = r.file.startGuard()
 	}
 	// systemd-resolved owns its files, and would take the tunnel in any other for its own upstream server.
 	if isStubConfigured || (usesStub || isResolvedFile) && redirectError == nil {

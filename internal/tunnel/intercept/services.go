@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/wirrin-logistics/holdfast/internal/atomicfile"
 	"github.com/wirrin-logistics/holdfast/internal/config/address"
@@ -67,15 +69,26 @@ func BuildTable(services []Service, logger *slog.Logger) *address.Table {
 	return table
 }
 
-// listExactNames returns the folded names that services have without a wildcard, sorted.
-func listExactNames(services []Service) (names []string) {
+// coveredNames holds sorted, folded names.
+type coveredNames struct {
+	exact, wildcardDomains []string
+	// excluded holds the names that match one of the others, and are not intercepted.
+	excluded []string
+}
+
+func listCoveredNames(services []Service) coveredNames {
+	exact, wildcardDomains := map[string]bool{}, map[string]bool{}
 	for _, service := range services {
 		for _, text := range append([]string{service.Name + "." + address.Zone}, service.Addresses...) {
-			if host, err := address.ParseHost(text); err == nil && host.Name != "" {
-				names = append(names, host.Name)
+			text, isWildcard := strings.CutPrefix(text, "*.")
+			if host, err := address.ParseHost(text); err != nil || host.Name == "" {
+				continue
+			} else if isWildcard {
+				wildcardDomains[host.Name] = true
+			} else {
+				exact[host.Name] = true
 			}
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return coveredNames{exact: slices.Sorted(maps.Keys(exact)), wildcardDomains: slices.Sorted(maps.Keys(wildcardDomains))}
 }

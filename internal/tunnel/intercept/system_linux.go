@@ -47,6 +47,10 @@ func openSystem(options Options) (device, system, error) {
 		device.Close()
 		return nil, nil, fmt.Errorf("configure interface=%q: %w", options.Interface, err)
 	}
+	if options.DNSListen.IsValid() {
+		// An earlier run without that option may have left it. SetRoutes reports a failure of nftables.
+		_ = removeTable(newNameFilterTable(options.Interface))
+	}
 	s.resolver = newResolver(options, s.linkIndex)
 	return device, s, nil
 }
@@ -63,7 +67,8 @@ func Remove(interfaceName string) error {
 	if err := requireNoInterface(interfaceName); err != nil {
 		return err
 	}
-	return errors.Join(removeFirewall(interfaceName), removeRoutes(interfaceName), RestoreResolver(interfaceName))
+	return errors.Join(removeTable(newFirewallTable(interfaceName)), removeTable(newNameFilterTable(interfaceName)),
+		removeRoutes(interfaceName), RestoreResolver(interfaceName))
 }
 
 func (s *linuxSystem) configureLink() error {

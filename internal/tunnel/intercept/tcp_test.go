@@ -3,6 +3,7 @@ package intercept
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -53,7 +54,7 @@ func TestUnfinishedHandshakesAreBoundedAndDoNotDelayExit(t *testing.T) {
 		connect("192.0.2.2", 2+port)
 	}
 	_ = oldest.SetDeadline(time.Now().Add(handshakeTimeout / 2))
-	if _, err := oldest.Read(make([]byte, 1)); err != io.EOF {
+	if _, err := oldest.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the flood's oldest connection: error=%v, expected it to be closed", err)
 	}
 	if err := scanner.SetDeadline(time.Time{}); err != nil {
