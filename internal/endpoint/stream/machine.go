@@ -91,6 +91,7 @@ func (m *Machine) Open(now clock.Instant, routes *Routes, roundTrip time.Duratio
 	outgoing.Flags &^= FlagAckNow
 	m.account.recordTransmission()
 	m.transmitRequest(now, 0, outgoing)
+	m.recovery.isResumption = m.isAccepted
 }
 
 // Attach moves a host's end to the circuit of an open that arrived on route.

@@ -66,6 +66,8 @@ type recovery struct {
 	isDeferred, needsImmediateAck bool
 	// isRequestOverdue says that a timeout has followed request. The echo of a later segment then measures an outage.
 	isRequestOverdue bool
+	// isResumption says that the stream was accepted before its last open.
+	isResumption bool
 }
 
 func (r *recovery) reset() { *r = recovery{overdueAt: clock.Never, moveAt: clock.Never} }
@@ -284,7 +286,7 @@ func (m *Machine) updateRoute(now clock.Instant, route Route, incoming *Segment,
 func (m *Machine) completeRequest(now clock.Instant, incoming *Segment) {
 	r := &m.recovery
 	// A resumption may have waited for spare capacity.
-	if !r.isRequestOverdue || (incoming.Echo == r.request && (m.link != linkOpening || !m.isAccepted)) {
+	if !r.isRequestOverdue || (incoming.Echo == r.request && (m.link != linkOpening || !r.isResumption)) {
 		m.observeRoundTrip(now, r.requestedAt)
 	}
 	r.request = 0
