@@ -3,6 +3,8 @@ package device
 import (
 	"testing"
 	"time"
+
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func TestOnlyRouterOnLANIsStandby(t *testing.T) {
@@ -69,5 +71,26 @@ func TestDisplacedClientsSpreadAndReturn(t *testing.T) {
 		if stats := client.Stats(); client.Router() != "edge-1" || stats.IngressChanges != 2 {
 			t.Errorf("client=%d has ingress=%q stats=%+v, expected one move and one return", index, client.Router(), stats)
 		}
+	}
+}
+
+func TestWaitingClientPingsRarely(t *testing.T) {
+	const duration = 20 * time.Second
+	n := newTestNetwork(t, lan, lan)
+	n.startHost("edge-2")
+	device := n.newDevice(nil, "edge-1")
+	var channels []*Channel
+	for range 50 {
+		channels = append(channels, device.dial())
+	}
+	n.setState(n.routers[1], routerFrozen)
+	n.received = nil
+	for _, channel := range channels {
+		must(channel.Stream().Write(n.now, []byte("message")))
+		n.runFor(duration / time.Duration(len(channels)))
+	}
+	limit := 1 + checkBurst + int(duration/checkInterval)
+	if count := n.countReceived(func(message *wirev1.DeviceMessage) bool { return message.GetPing() != nil }); count < checkBurst || count > limit {
+		t.Errorf("ping_count=%d in %s, expected %d to %d", count, duration, checkBurst, limit)
 	}
 }

@@ -234,3 +234,19 @@ func TestClientsSpillFromSaturatedRouter(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyTakesOverAtCutOffSite(t *testing.T) {
+	for name, state := range map[string]processState{"silent": stateSilent, "exited": stateExited} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, func(s *script) { s.addDevice("beta", 1, 2) })
+			idle := s.client.dial("beta", idlePattern)
+			// The standby gets the client's second token too.
+			s.runFor(6 * time.Minute)
+			s.cutSite()
+			s.runFor(time.Minute)
+			s.findRouter(1).crash(state)
+			s.expectSiteRequest(time.Second)
+			s.expectDelivery(idle.client, time.Second)
+		})
+	}
+}
