@@ -1,6 +1,10 @@
 package store
 
 import (
+	"iter"
+	"maps"
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/controller/policy"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -19,9 +23,9 @@ const (
 // circuit needs no new check unless All is set, Lost has its index, or one of its identities, services or routers is listed.
 type Revocations struct {
 	All bool
-	// The lists are in ascending order, and empty if All is set.
+	// The lists are in ascending order. All but Disabled are empty if All is set.
 	Identities []ids.Identity
-	// Disabled holds those of Identities that were deleted or blocked, or lost their key.
+	// Disabled holds those of Identities that were deleted or blocked, or lost their key. With All it holds the latest maxListedRevocations.
 	Disabled []ids.Identity
 	// Services also lists a service whose configuration, terminators or host settings changed.
 	Services []ids.Service
@@ -42,7 +46,7 @@ func (r *Revocations) normalize() {
 	r.Services = sortUnique(r.Services)
 	r.Routers = sortUnique(r.Routers)
 	if r.All || r.countIDs() > maxListedRevocations {
-		*r = Revocations{All: true}
+		*r = Revocations{All: true, Disabled: slices.Clone(r.Disabled[:min(len(r.Disabled), maxListedRevocations)])}
 	}
 }
 
@@ -75,6 +79,30 @@ func (h *revocationHistory) add(owner persistent.Owner, entry *historyEntry) {
 	h.count++
 }
 
+// listSince yields the entries after index, newest first.
+func (h *revocationHistory) listSince(index uint64) iter.Seq[*historyEntry] {
+	return func(yield func(*historyEntry) bool) {
+		for age := uint64(1); age <= min(h.count, historyLength); age++ {
+			if entry := h.entries.Get(uint32((h.count - age) % historyLength)); entry.index <= index || !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// listDisabled returns Revocations.Disabled for the entries after index.
+func (h *revocationHistory) listDisabled(index uint64) []ids.Identity {
+	disabled := map[ids.Identity]struct{}{}
+	for entry := range h.listSince(index) {
+		for _, id := range entry.revocations.Disabled {
+			if disabled[id] = struct{}{}; len(disabled) == maxListedRevocations {
+				return slices.Sorted(maps.Keys(disabled))
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(disabled))
+}
+
 // RevocationIndex returns the least index at which a state holds every revocation that s does.
 func (s *Snapshot) RevocationIndex() uint64 {
 	return max(s.accessVersion, s.index>>epochShift<<epochShift)
@@ -90,22 +118,21 @@ func (s *Snapshot) RevocationsSince(index uint64) (revocations Revocations) {
 		index = min(index, history.commonIndex)
 	}
 	if !isHistoryKnown || index < history.completeAfter {
-		return Revocations{All: true}
+		return Revocations{All: true, Disabled: history.listDisabled(index)}
 	}
-	for age := uint64(1); age <= min(history.count, historyLength) && !revocations.All; age++ {
-		entry := history.entries.Get(uint32((history.count - age) % historyLength))
-		if entry.index <= index {
+	for entry := range history.listSince(index) {
+		if revocations.All {
 			break
 		}
 		revocations.All = entry.revocations.All
 		revocations.Identities = append(revocations.Identities, entry.revocations.Identities...)
-		revocations.Disabled = append(revocations.Disabled, entry.revocations.Disabled...)
 		revocations.Services = append(revocations.Services, entry.revocations.Services...)
 		revocations.Routers = append(revocations.Routers, entry.revocations.Routers...)
 		if revocations.countIDs() > 4*maxListedRevocations {
 			revocations.normalize()
 		}
 	}
+	revocations.Disabled = history.listDisabled(index)
 	revocations.normalize()
 	return revocations
 }

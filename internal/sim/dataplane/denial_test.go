@@ -203,3 +203,29 @@ func TestRevocationFromLostRegionHoldsUntilRecovery(t *testing.T) {
 	}
 	s.expectDelivery(kept.client, 200*time.Millisecond)
 }
+
+// A notice that outdates everything still names the identities that were disabled.
+func TestDenialIsKnownBesideWideRevocation(t *testing.T) {
+	for name, restartsRouters := range map[string]bool{"announced together": false, "the routers restart later": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			wide := &apiv1.Policy{Name: "wide", Action: apiv1.Action_ACTION_DIAL, Identities: &apiv1.Selector{AnyOf: []string{"visitor"}}, Services: &apiv1.Selector{All: true}}
+			s.commit(store.Put(wide))
+			stale := s.getNearestController()
+			s.runFor(time.Second)
+			stale.crash(stateExited)
+			s.runFor(3 * time.Second)
+			s.commit(newDeletion(apiv1.Kind_KIND_POLICY, wide.Name))
+			s.commit(store.Put(s.client.newIdentity(true)))
+			s.runFor(2 * time.Second)
+			if restartsRouters {
+				for _, r := range s.routers {
+					restartProcess(r.process)
+				}
+				s.runFor(5 * time.Second)
+			}
+			s.leaveOnly(stale)
+			s.expectRefusal(nil)
+		})
+	}
+}
