@@ -93,3 +93,14 @@ A listener that stays in the ticket after its exit took opens from a device that
 - **A failed `skip_cache`** made the device leave its ingress for a router that had no controller either, and no confirmation. The ingress now answers from its cache.
 - **Logins behind takeovers.** Readers decoded every report, and applied those up to 16 KiB under the table's lock. Readers have no class, so logins queued behind them.
   Reports over 2 KiB now go to the background class undecoded. `TestLoginDoesNotWaitBehindTakeover` shows the order. The gain in a fire was not measured by itself.
+
+## 100,000 seeds
+
+Seeds 10,000 to 109,999 ran in 1,735 s on four niced cores of a busy machine: 80,000 of `TestSimulation` and 20,000 of `TestPartialKnowledge`. The first 61,000 ran on the code of
+about commit 1efd299, and the others on 933fa22. Three failed. A seed's schedule changes with the code, so each reproduces only on the code that ran it.
+
+| Seed | Checker | Cause | State |
+|---|---|---|---|
+| 49982 | knowledge | See "Asking another controller". | Fixed, with `TestHostThatRestartsJustAfterControllersCutIsFound`. |
+| 107829 | denial | A repeated bind was refused, and 3 ms later the egress passed an open to the existing terminator. The refusal is remembered under the service's name, and the terminator waits for its own recheck. | Open. Withdrawing it at once would trust a name where the recheck uses the service's ID. |
+| 108003 | recovery | A device dialed, with early data and a 40 s old offer, a retained listener that had gone. The ingress had not probed it, and passed the open. The dial had not ended 3 s later, although another listener was live. | Open. The likely cause is that the ingress cannot tell a new open from a resumed one once a device has resumed a stream to that listener. |
