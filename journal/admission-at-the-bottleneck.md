@@ -63,6 +63,10 @@ Over 100% is possible because the capacity counts two copies of each open, and b
   for 0.2 to 0.7 s at a time for 25 s. Without it, links went down 621 times, 1,932 connects failed, and the run did not recover from the east's return. With it, they went down 336 times, none failed, and it was normal within 6 s of the return.
 - **A queue of 10 ms is no backlog.** A router that shared its core never looked idle, so a burst of 1 s left a level for 12 s. A backlog now needs 30 ms and 16 tasks.
 
+- **A stall looked like a tiny capacity.** An ingress with a sixteenth of a core failed 537 dials at about its capacity. The first level is now at most half of a dial's wait. That slows the reaction to sources that never
+  return: the model's goodput in the first 5 s at 10x fell from 92% to 84%, and its test now asks for 80% instead of 85%. Letting the level rise three or four times in a step, or catch up while the backlog grows, brought the failures back.
+- **A late open gave no sample of the round trip** for a while, by mistake. Its stream then probed through the same queue, and the routers' goodput in the simulation fell from about 100% to 56 to 81%.
+
 ## What it costs
 
 Without the pacers, a flood of opens saturates a host's processor where it used to be held to 2,000 a second. Nobody else fails, but their p99 rises about four times, and it used to rise about twice.

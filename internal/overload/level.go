@@ -95,9 +95,9 @@ func (l *Level) Update(now clock.Instant, backlog Backlog) {
 		backlog.Delay = min(backlog.Delay, max(targetDelay, time.Duration(float64(2*backlog.Length)*float64(time.Second)/l.capacity)))
 		l.adjustInterval(elapsed, idle, backlog)
 	case isQueued && backlog.Delay > targetDelay:
-		// The first estimate gives each waiting source an equal share.
+		// The first estimate gives each waiting source an equal share. A stall makes it too long, so it is bounded by one that fails no dial.
 		l.capacity = float64(max(l.startCount, 1)) / elapsed.Seconds()
-		l.interval = min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/l.capacity), Lifetime)
+		l.interval = min(time.Duration(float64(backlog.KeyCount)*float64(time.Second)/l.capacity), SourceTimeout/2)
 		l.obeyedInterval = l.interval
 	}
 	l.updatedAt, l.arrivalCount, l.startCount, l.sourceCounts = now, 0, 0, nil

@@ -131,12 +131,24 @@ func TestLevelHoldsBackSourcesThatNeverReturn(t *testing.T) {
 	m := newModel(1)
 	m.isRelayed = true
 	m.offer(10, time.Second)
-	if m.offer(10, 4*time.Second); float64(m.servedCount) < 0.85*4*taskCapacity {
+	if m.offer(10, 4*time.Second); float64(m.servedCount) < 0.8*4*taskCapacity {
 		t.Errorf("served_count=%d, expected about %.0f", m.servedCount, 4*taskCapacity)
 	}
 	m.offer(0.5, 2500*time.Millisecond)
 	if m.offer(0.5, time.Second); m.heldCount > 0 {
 		t.Errorf("held_count=%d after the overload, expected 0", m.heldCount)
+	}
+}
+
+func TestStallBelowTheCapacityFailsNothing(t *testing.T) {
+	m := newModel(1)
+	m.isRelayed = true
+	m.offer(0.5, time.Second)
+	// The server loses its processor twice, the second time with the backlog of the first in its queue.
+	m.busyUntil = m.now.Add(200 * time.Millisecond)
+	m.schedule(m.now.Add(220*time.Millisecond), func(clock.Instant) { m.busyUntil = m.busyUntil.Add(200 * time.Millisecond) })
+	if m.offer(0.5, 4*time.Second); m.heldCount > 0 {
+		t.Errorf("held_count=%d, expected 0", m.heldCount)
 	}
 }
 
