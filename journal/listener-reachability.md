@@ -83,3 +83,7 @@ a frame for four delivered segments, 20 a second, and a burst of 512. With 14 si
 
 **`NoListener` is an answer.** With one egress just restarted and the other cut for 400 ms, the listener counted as gone, and `TestRequestsUnderChurn` got `OUTCOME_UNKNOWN` in a third of its runs on a busy machine.
 The other host was behind the same two egresses, so the dial gained nothing. Such a listener still takes no new dial, but an open is given up only if no egress answers or a controller agrees, and another listener could do better.
+
+The credit for probes first broke the fire: 114 dials waited for their deadline, and 450 dials a second reached the controllers. The probes of some hundred lost listeners had used all of an ingress's credit.
+An open that was held for such a listener then got no probe, and their circuits, whose close counts from the first probe, lasted until the audit's timeout. No open is now held for a lost listener,
+and without credit the shared probes of the routes stand for its own while no egress answers. On the same seed none failed, and the dials were under 30 a second.

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,15 +85,21 @@ func (t *Ingress) awaitListener(now clock.Instant, target *listener) {
 }
 
 // probeListener tests the listener, its egresses and this router's links at once, unless a probe is not yet overdue.
-// Without credit it leaves that to the timer.
+// Without credit it leaves that to the timer, or to the probes of the routes, which all listeners of lost egresses share.
 func (t *Ingress) probeListener(now clock.Instant, target *listener) {
 	monitor, timeout := &target.monitor, target.computeProbeTimeout(now)
 	if monitor.lastProbeAt != 0 && now.Sub(monitor.lastProbeAt) < timeout {
 		return
 	}
 	t.Timers.Schedule(&monitor.timer, now.Add(timeout))
-	isAwaited := monitor.state == listenerReachable && !target.isOffline() || t.hasWatchers(target.service)
+	hasLostEgresses := target.isRetained && max(target.routes.routes[0].receivedAt, target.routes.routes[1].receivedAt) < target.offlineAt
+	isAwaited := !hasLostEgresses && (monitor.state == listenerReachable || target.isOffline() || t.hasWatchers(target.service))
 	if !t.probeCredit.allowsProbe(now, isAwaited) {
+		if hasLostEgresses {
+			t.probeRoute(now, target.routes, 0)
+			t.probeRoute(now, target.routes, 1)
+			monitor.firstProbeAt, monitor.lastProbeAt = cmp.Or(monitor.firstProbeAt, now), now
+		}
 		return
 	}
 	monitor.lastProbeAt = now
@@ -248,7 +255,7 @@ func (t *Ingress) setReachability(now clock.Instant, target *listener, state rea
 
 // shouldHoldOpen reports whether early data must wait for a probe, so that it can still go to another listener.
 func (t *Ingress) shouldHoldOpen(target *listener) bool {
-	return target.routes.isSuspect && slices.ContainsFunc(target.service.listeners, func(other *listener) bool {
+	return target.routes.isSuspect && !target.isRetained && slices.ContainsFunc(target.service.listeners, func(other *listener) bool {
 		return other != target && t.rankListener(other) < unreachableRank
 	})
 }
