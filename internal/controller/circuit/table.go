@@ -52,7 +52,7 @@ type Table struct {
 
 // NewTable returns an empty table at epoch 0.
 func NewTable(ingress ids.Router, incarnation ids.Incarnation) *Table {
-	return &Table{ingress: ingress, incarnation: incarnation, records: newRecordSet(), longPaths: map[uint64][]ids.Router{}}
+	return &Table{ingress: ingress, incarnation: incarnation, records: recordSet{indexes: map[sequenceKey]uint32{}}, longPaths: map[uint64][]ids.Router{}}
 }
 
 // Incarnation returns the ingress's incarnation.
@@ -62,7 +62,7 @@ func (t *Table) Incarnation() ids.Incarnation { return t.incarnation }
 func (t *Table) Epoch() ids.Epoch { return t.epoch }
 
 // Len returns the number of records.
-func (t *Table) Len() int { return t.records.count }
+func (t *Table) Len() int { return t.records.count() }
 
 // AdvanceEpoch deletes every record if epoch is greater than the table's.
 func (t *Table) AdvanceEpoch(epoch ids.Epoch) {
@@ -146,7 +146,7 @@ func (t *Table) Apply(report *wirev1.CircuitReport, judge Judge) (Outcome, error
 }
 
 func (t *Table) checkReport(report *wirev1.CircuitReport) error {
-	if t.records.count+len(report.Circuits) > maxRecordCount && ids.Epoch(report.Epoch) == t.epoch {
+	if t.records.count()+len(report.Circuits) > maxRecordCount && ids.Epoch(report.Epoch) == t.epoch {
 		return apierror.New(apierror.Overloaded, "router_id=%d has too many circuits: limit=%d", t.ingress, maxRecordCount)
 	}
 	for _, reported := range report.Circuits {
@@ -168,7 +168,7 @@ func (t *Table) Sweep(scope *decision.Scope, judge Judge) (denied Denied, newCou
 	if scope.IsEmpty() && t.pendingCount == 0 {
 		return denied, 0
 	}
-	for i := range t.records.count {
+	for i := range t.records.count() {
 		entry := t.records.at(i)
 		egress := t.findEgress(entry)
 		if entry.verdict == decision.Allowed && !scope.MayContain(entry.client, entry.host(), entry.service, t.ingress, egress) {
@@ -188,7 +188,7 @@ func (t *Table) Sweep(scope *decision.Scope, judge Judge) (denied Denied, newCou
 // All yields a copy of each record. The table must not change meanwhile.
 func (t *Table) All() iter.Seq[Info] {
 	return func(yield func(Info) bool) {
-		for i := range t.records.count {
+		for i := range t.records.count() {
 			entry := t.records.at(i)
 			if !yield(Info{
 				ID:       ids.Circuit{Ingress: t.ingress, Incarnation: t.incarnation, Sequence: entry.sequence},
