@@ -31,7 +31,6 @@ func (p *path) newRoute() *wirev1.Route {
 
 // constraints restricts the hops of a path.
 type constraints struct {
-	avoidLinks   []*wirev1.Link
 	avoidRouters []uint32
 	// disjointFrom is a path with the same ends, whose inner routers and direct link are excluded.
 	disjointFrom []uint32
@@ -44,11 +43,6 @@ func (c *constraints) allowsTransit(transit transitRouter) bool {
 }
 
 func (c *constraints) allowsHop(from, to uint32) bool {
-	for _, link := range c.avoidLinks {
-		if link.From == from && link.To == to || link.From == to && link.To == from {
-			return false
-		}
-	}
 	other := c.disjointFrom
 	sharesLink := len(other) == 2 && other[0] == from && other[1] == to
 	sharesRouter := len(other) > 2 && slices.Contains(other[1:len(other)-1], to)

@@ -8,7 +8,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxHintCount bounds each list of hints. Later entries are ignored.
+// maxHintCount bounds the routers that a request avoids. Later entries are ignored.
 const maxHintCount = 64
 
 // routeFinder finds routes from one ingress, in one graph.
@@ -60,12 +60,6 @@ func comparePaths(a, b path) int {
 // findPair returns up to two paths to the egresses of key, in any order.
 func (f *routeFinder) findPair(key routeKey, hints constraints) [2]path {
 	pair := [2]path{f.findPath(key.first, hints), f.findPath(key.second, hints)}
-	for index, egress := range [...]ids.Router{key.first, key.second} {
-		// The links of a restarting egress return together. Without a route, the ingress would first have to hear of that.
-		if pair[index].isEmpty() && len(hints.avoidLinks) > 0 {
-			pair[index] = f.findPath(egress, constraints{avoidRouters: hints.avoidRouters})
-		}
-	}
 	if pair[0].isEmpty() || !pair[1].isEmpty() && comparePaths(pair[1], pair[0]) < 0 {
 		pair[0], pair[1] = pair[1], pair[0]
 	}
@@ -115,7 +109,7 @@ type routeKey struct{ first, second ids.Router }
 // findEntry ignores hints that would leave no route.
 func (f *routeFinder) findEntry(key routeKey, hints constraints) *wirev1.RouteEntry {
 	pair := f.findPair(key, hints)
-	if pair[0].isEmpty() && len(hints.avoidLinks)+len(hints.avoidRouters) > 0 {
+	if pair[0].isEmpty() && len(hints.avoidRouters) > 0 {
 		pair = f.findPair(key, constraints{})
 	}
 	paths := slices.DeleteFunc(pair[:], func(found path) bool { return found.isEmpty() })
@@ -162,7 +156,7 @@ func (f *routeFinder) findDirectAddress(egress *node) string {
 // FindRoutes returns an entry for each key of request.
 func (n *Network) FindRoutes(ingress ids.Router, request *wirev1.RouteRequest) []*wirev1.RouteEntry {
 	finder := n.newRouteFinder(ingress)
-	hints := constraints{avoidLinks: limitHints(request.AvoidLinks), avoidRouters: limitHints(request.AvoidRouters)}
+	hints := newHints(request.AvoidRouters)
 	entries := make([]*wirev1.RouteEntry, len(request.Keys))
 	for i, key := range request.Keys {
 		entries[i] = finder.findEntry(routeKey{ids.Router(key.First), ids.Router(key.Second)}, hints)
@@ -173,11 +167,13 @@ func (n *Network) FindRoutes(ingress ids.Router, request *wirev1.RouteRequest) [
 // FindReturnPath returns the best route from ingress to egress, or nil if there is none.
 func (n *Network) FindReturnPath(ingress, egress ids.Router, avoidRouters []uint32) *wirev1.PathReply {
 	finder := n.newRouteFinder(ingress)
-	entry := finder.findEntry(routeKey{first: egress}, constraints{avoidRouters: limitHints(avoidRouters)})
+	entry := finder.findEntry(routeKey{first: egress}, newHints(avoidRouters))
 	if len(entry.Routes) == 0 {
 		return nil
 	}
 	return &wirev1.PathReply{Route: entry.Routes[0], Incarnation: uint64(finder.ingress.node.state.reachability.Load().incarnation)}
 }
 
-func limitHints[T any](hints []T) []T { return hints[:min(len(hints), maxHintCount)] }
+func newHints(avoidRouters []uint32) constraints {
+	return constraints{avoidRouters: avoidRouters[:min(len(avoidRouters), maxHintCount)]}
+}

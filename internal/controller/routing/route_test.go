@@ -10,7 +10,7 @@ import (
 )
 
 func (n *testNetwork) findRoutes(ingress, first, second uint32, hints *wirev1.RouteRequest) (routes [2][]uint32) {
-	request := &wirev1.RouteRequest{Keys: []*wirev1.RouteKey{{First: first, Second: second}}, AvoidLinks: hints.GetAvoidLinks(), AvoidRouters: hints.GetAvoidRouters()}
+	request := &wirev1.RouteRequest{Keys: []*wirev1.RouteKey{{First: first, Second: second}}, AvoidRouters: hints.GetAvoidRouters()}
 	for i, route := range n.FindRoutes(ids.Router(ingress), request)[0].Routes {
 		routes[i] = route.Routers
 	}
@@ -117,7 +117,7 @@ func TestRoutesAreStableSpreadAndFollowHints(t *testing.T) {
 	if counts := countTransits(nil); slices.Min(counts[1:]) < 70 {
 		t.Errorf("counts = %v, expected about 100 each", counts[1:])
 	}
-	if counts := countTransits(&wirev1.RouteRequest{AvoidLinks: []*wirev1.Link{{From: egress, To: 1}}, AvoidRouters: []uint32{2}}); counts[3] != 300 {
+	if counts := countTransits(&wirev1.RouteRequest{AvoidRouters: []uint32{1, 2}}); counts[3] != 300 {
 		t.Errorf("counts = %v, expected only router 3", counts[1:])
 	}
 	countTransits(&wirev1.RouteRequest{AvoidRouters: []uint32{1, 2, 3}})

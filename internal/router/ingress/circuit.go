@@ -280,7 +280,10 @@ func (t *Ingress) handleUnreachable(now clock.Instant, target *listener, notice 
 	if index < 0 || reporter < 0 || reporter == failed.Len()-1 || notice.Path.Reverse() != failed.Prefix(reporter+1) {
 		return
 	}
-	t.failHop(now, protocol.Hop{From: failed.At(reporter), To: failed.At(reporter + 1)})
+	// Later notices of the same failure cost no scan.
+	if target.routes.routes[index].isUsable(now) {
+		t.failHop(now, protocol.Hop{From: failed.At(reporter), To: failed.At(reporter + 1)})
+	}
 	t.failRoute(now, target.routes, index)
 	if found := t.findCircuit(target, notice.Sequence); found != nil {
 		found.reportRouteFailure(index)

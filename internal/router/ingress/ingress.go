@@ -65,8 +65,7 @@ type Ingress struct {
 	routeEntries ordered.Map[routeKey, *routeEntry]
 	watches      ordered.Map[ids.Service, *serviceWatch]
 	probeCredit  probeCredit
-	// avoidedHops and avoidedRouters are the hints for the next RouteRequest.
-	avoidedHops    ordered.Map[protocol.Hop, *wirev1.Link]
+	// avoidedRouters holds the hints for the next RouteRequest.
 	avoidedRouters ordered.Map[ids.Router, uint32]
 	// linksSettleAt is when every controller knows of the link that was last announced.
 	linksSettleAt clock.Instant

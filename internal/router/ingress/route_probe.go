@@ -112,9 +112,13 @@ func (t *Ingress) checkRouteTimeouts(now clock.Instant, entry *routeEntry) {
 	}
 }
 
+// avoidRouters makes the transit routers of path hints for downTime.
 func (t *Ingress) avoidRouters(now clock.Instant, path protocol.Path) {
 	for hop := 1; hop < path.Len()-1; hop++ {
-		addHint(t.Environment, now, &t.avoidedRouters, path.At(hop), uint32(path.At(hop)))
+		if router := path.At(hop); !t.avoidedRouters.Has(router) {
+			t.avoidedRouters.Set(router, uint32(router))
+			t.Timers.Schedule(&clock.Timer{Fire: func(clock.Instant) { t.avoidedRouters.Delete(router) }}, now.Add(downTime))
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
-	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -292,7 +291,7 @@ func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 		IsLive:       (*routeEntry).isNeeded,
 		IsIncomplete: func(entry *routeEntry) bool { return entry.isUnknown },
 		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
-			request := &wirev1.RouteRequest{AvoidLinks: t.avoidedHops.CloneValues(), AvoidRouters: t.avoidedRouters.CloneValues()}
+			request := &wirev1.RouteRequest{AvoidRouters: t.avoidedRouters.CloneValues()}
 			for _, entry := range entries {
 				request.Keys = append(request.Keys, &wirev1.RouteKey{First: uint32(entry.key[0]), Second: uint32(entry.key[1])})
 			}
@@ -338,31 +337,17 @@ func (t *Ingress) failRoutesWhere(now clock.Instant, isFailed func(*route) bool)
 	}
 }
 
-// failHop fails the routes over hop. Later evidence of the same failure costs no scan while the hint lasts.
+// failHop fails the routes over hop. Both its ends report the failure to the controllers themselves.
 func (t *Ingress) failHop(now clock.Instant, hop protocol.Hop) {
-	if t.avoidedHops.Has(hop) {
-		return
-	}
-	addHint(t.Environment, now, &t.avoidedHops, hop, &wirev1.Link{From: uint32(hop.From), To: uint32(hop.To)})
 	t.failRoutesWhere(now, func(candidate *route) bool {
 		return candidate.path.Contains(hop) || candidate.path.Contains(protocol.Hop{From: hop.To, To: hop.From})
 	})
-}
-
-// addHint adds an entry that deletes itself after downTime.
-func addHint[Key comparable, Value any](environment *machine.Environment, now clock.Instant, hints *ordered.Map[Key, Value], key Key, value Value) {
-	const maxHintCount = 64
-	if !hints.Has(key) && hints.Len() < maxHintCount {
-		hints.Set(key, value)
-		environment.Timers.Schedule(&clock.Timer{Fire: func(clock.Instant) { hints.Delete(key) }}, now.Add(downTime))
-	}
 }
 
 // HandleLinkState handles a change of one of this router's own links.
 func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	hop := protocol.Hop{From: t.Self, To: ids.Router(state.PeerId)}
 	if state.Up {
-		t.avoidedHops.Delete(hop)
 		for _, watch := range t.watches.Values() {
 			for _, unreachable := range watch.unreachable {
 				if !unreachable.isOffline() {
@@ -404,12 +389,6 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 	}
 	if changes.HasNewLinks {
 		t.linksSettleAt = now.Add(protocol.HeartbeatInterval)
-		// A hint may name the link that has returned, and no later notice would undo its effect.
-		for _, hint := range t.avoidedHops.CloneValues() {
-			if ids.Router(hint.From) != t.Self {
-				t.avoidedHops.Delete(protocol.Hop{From: ids.Router(hint.From), To: ids.Router(hint.To)})
-			}
-		}
 		for _, entry := range t.routeEntries.Values() {
 			isDraining := entry.routes[0].isDraining || entry.routes[1].isDraining
 			if !entry.isComplete() || isDraining || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {

@@ -3909,8 +3909,7 @@ func (x *TicketReply) GetVerdicts() []Verdict {
 type RouteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*RouteKey            `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Hints. The controller ignores those that would leave it no answer.
-	AvoidLinks    []*Link  `protobuf:"bytes,2,rep,name=avoid_links,json=avoidLinks,proto3" json:"avoid_links,omitempty"`
+	// Hints. The controller ignores them if they would leave it no answer.
 	AvoidRouters  []uint32 `protobuf:"varint,3,rep,packed,name=avoid_routers,json=avoidRouters,proto3" json:"avoid_routers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3949,13 +3948,6 @@ func (*RouteRequest) Descriptor() ([]byte, []int) {
 func (x *RouteRequest) GetKeys() []*RouteKey {
 	if x != nil {
 		return x.Keys
-	}
-	return nil
-}
-
-func (x *RouteRequest) GetAvoidLinks() []*Link {
-	if x != nil {
-		return x.AvoidLinks
 	}
 	return nil
 }
@@ -5475,12 +5467,10 @@ const file_holdfast_wire_v1_control_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x122\n" +
 	"\atickets\x18\x02 \x03(\v2\x18.holdfast.wire.v1.TicketR\atickets\x124\n" +
 	"\x06routes\x18\x03 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\x125\n" +
-	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\"\x9c\x01\n" +
+	"\bverdicts\x18< \x03(\x0e2\x19.holdfast.wire.v1.VerdictR\bverdicts\"i\n" +
 	"\fRouteRequest\x12.\n" +
-	"\x04keys\x18\x01 \x03(\v2\x1a.holdfast.wire.v1.RouteKeyR\x04keys\x127\n" +
-	"\vavoid_links\x18\x02 \x03(\v2\x16.holdfast.wire.v1.LinkR\n" +
-	"avoidLinks\x12#\n" +
-	"\ravoid_routers\x18\x03 \x03(\rR\favoidRouters\"B\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1a.holdfast.wire.v1.RouteKeyR\x04keys\x12#\n" +
+	"\ravoid_routers\x18\x03 \x03(\rR\favoidRoutersJ\x04\b\x02\x10\x03\"B\n" +
 	"\n" +
 	"RouteReply\x124\n" +
 	"\x06routes\x18\x01 \x03(\v2\x1c.holdfast.wire.v1.RouteEntryR\x06routes\"\x83\x01\n" +
@@ -5761,25 +5751,24 @@ var file_holdfast_wire_v1_control_proto_depIdxs = []int32{
 	70, // 79: holdfast.wire.v1.TicketReply.routes:type_name -> holdfast.wire.v1.RouteEntry
 	0,  // 80: holdfast.wire.v1.TicketReply.verdicts:type_name -> holdfast.wire.v1.Verdict
 	71, // 81: holdfast.wire.v1.RouteRequest.keys:type_name -> holdfast.wire.v1.RouteKey
-	46, // 82: holdfast.wire.v1.RouteRequest.avoid_links:type_name -> holdfast.wire.v1.Link
-	70, // 83: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
-	23, // 84: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
-	72, // 85: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
-	23, // 86: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
-	49, // 87: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
-	50, // 88: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
-	73, // 89: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
-	50, // 90: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
-	51, // 91: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
-	54, // 92: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
-	49, // 93: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
-	59, // 94: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
-	23, // 95: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	70, // 82: holdfast.wire.v1.RouteReply.routes:type_name -> holdfast.wire.v1.RouteEntry
+	23, // 83: holdfast.wire.v1.PathRequest.device:type_name -> holdfast.wire.v1.Device
+	72, // 84: holdfast.wire.v1.PathReply.route:type_name -> holdfast.wire.v1.Route
+	23, // 85: holdfast.wire.v1.BindRequest.device:type_name -> holdfast.wire.v1.Device
+	49, // 86: holdfast.wire.v1.CircuitRecord.access:type_name -> holdfast.wire.v1.Access
+	50, // 87: holdfast.wire.v1.EndedCircuit.circuit:type_name -> holdfast.wire.v1.CircuitRecord
+	73, // 88: holdfast.wire.v1.EndedCircuit.reason:type_name -> holdfast.v1.ErrorCode
+	50, // 89: holdfast.wire.v1.CircuitReport.circuits:type_name -> holdfast.wire.v1.CircuitRecord
+	51, // 90: holdfast.wire.v1.CircuitReport.ended:type_name -> holdfast.wire.v1.EndedCircuit
+	54, // 91: holdfast.wire.v1.CircuitReply.revoke:type_name -> holdfast.wire.v1.Revoke
+	49, // 92: holdfast.wire.v1.RevalidateRequest.accesses:type_name -> holdfast.wire.v1.Access
+	59, // 93: holdfast.wire.v1.RevalidateReply.attribute_statements:type_name -> holdfast.wire.v1.RevalidateReply.AttributeStatementsEntry
+	23, // 94: holdfast.wire.v1.RenewRequest.device:type_name -> holdfast.wire.v1.Device
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_control_proto_init() }

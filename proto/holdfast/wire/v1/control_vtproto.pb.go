@@ -1516,13 +1516,6 @@ func (m *RouteRequest) CloneVT() *RouteRequest {
 		}
 		r.Keys = tmpContainer
 	}
-	if rhs := m.AvoidLinks; rhs != nil {
-		tmpContainer := make([]*Link, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.AvoidLinks = tmpContainer
-	}
 	if rhs := m.AvoidRouters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4568,23 +4561,6 @@ func (this *RouteRequest) EqualVT(that *RouteRequest) bool {
 			}
 			if q == nil {
 				q = &RouteKey{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.AvoidLinks) != len(that.AvoidLinks) {
-		return false
-	}
-	for i, vx := range this.AvoidLinks {
-		vy := that.AvoidLinks[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Link{}
-			}
-			if q == nil {
-				q = &Link{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -9243,18 +9219,6 @@ func (m *RouteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.AvoidLinks) > 0 {
-		for iNdEx := len(m.AvoidLinks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.AvoidLinks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
-	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Keys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -12119,12 +12083,6 @@ func (m *RouteRequest) SizeVT() (n int) {
 	_ = l
 	if len(m.Keys) > 0 {
 		for _, e := range m.Keys {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.AvoidLinks) > 0 {
-		for _, e := range m.AvoidLinks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -22155,40 +22113,6 @@ func (m *RouteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Keys = append(m.Keys, &RouteKey{})
 			if err := m.Keys[len(m.Keys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AvoidLinks", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AvoidLinks = append(m.AvoidLinks, &Link{})
-			if err := m.AvoidLinks[len(m.AvoidLinks)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
