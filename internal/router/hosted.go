@@ -1,12 +1,10 @@
 package router
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
-	"github.com/wirrin-logistics/holdfast/internal/router/edge"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/hosting"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -16,14 +14,6 @@ import (
 
 // maxHostedQueueSize bounds the frames that wait for the hosted services. Their streams' windows keep the queue far shorter.
 const maxHostedQueueSize = 64 << 20
-
-// hostedEvent is a frame, a message or else a configuration.
-type hostedEvent struct {
-	flags   protocol.Flags
-	frame   []byte
-	message *wirev1.EdgeMessage
-	config  *wirev1.RouterConfig
-}
 
 // hostedServices connects the services that the router hosts itself to its egress,
 // as if they were a host on a connection of their own.
@@ -37,7 +27,7 @@ type hostedServices struct {
 
 	// isStarted says that deliverEvents runs. It starts with the first terminator.
 	isStarted bool
-	events    []hostedEvent
+	events    []func(*hosting.Host)
 	// queueSize is the bytes of the frames in events.
 	queueSize int
 }
@@ -57,13 +47,12 @@ func (h *hostedServices) configure(config *wirev1.RouterConfig) {
 		h.router.workers.Go(h.deliverEvents)
 	}
 	if h.isStarted {
-		h.queueEvent(hostedEvent{config: cmp.Or(config, new(wirev1.RouterConfig))})
+		h.queueEvent(func(host *hosting.Host) { host.Configure(config) })
 	}
 }
 
-func (h *hostedServices) queueEvent(event hostedEvent) {
+func (h *hostedServices) queueEvent(event func(*hosting.Host)) {
 	h.events = append(h.events, event)
-	h.queueSize += len(event.frame)
 	select {
 	case h.wake <- struct{}{}:
 	default:
@@ -85,14 +74,7 @@ func (h *hostedServices) deliverEvents() {
 		h.queueSize = 0
 		h.router.mutex.Unlock()
 		for _, event := range events {
-			switch {
-			case event.frame != nil:
-				host.HandleFrame(event.flags, event.frame)
-			case event.message != nil:
-				host.HandleMessage(event.message)
-			default:
-				host.Configure(event.config)
-			}
+			event(host)
 		}
 	}
 }
@@ -100,14 +82,16 @@ func (h *hostedServices) deliverEvents() {
 // Send implements protocol.Conn.
 func (h *hostedServices) Send(_ protocol.Flow, _ protocol.FrameType, flags protocol.Flags, header, body []byte) {
 	if h.queueSize < maxHostedQueueSize {
-		h.queueEvent(hostedEvent{flags: flags, frame: slices.Concat(header, body)})
+		frame := slices.Concat(header, body)
+		h.queueSize += len(frame)
+		h.queueEvent(func(host *hosting.Host) { host.HandleFrame(flags, frame) })
 	}
 }
 
 // SendMessage implements protocol.Conn.
 func (h *hostedServices) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
 	if edgeMessage, isEdgeMessage := message.(*wirev1.EdgeMessage); isEdgeMessage {
-		h.queueEvent(hostedEvent{message: edgeMessage})
+		h.queueEvent(func(host *hosting.Host) { host.HandleMessage(edgeMessage) })
 	}
 }
 
@@ -124,25 +108,16 @@ func (u hostedUplink) SendFrame(flags protocol.Flags, header, body []byte) {
 	u.router.runAndFlush(func(now clock.Instant) { u.router.node.Egress.HandleHostFrame(now, u.egress, flags, frame) })
 }
 
-func (u hostedUplink) SendMessage(message *wirev1.DeviceMessage) {
+func (u hostedUplink) Call(request *wirev1.RouterMessage, finish func(*wirev1.ControllerMessage)) {
 	u.router.runAndFlush(func(now clock.Instant) {
-		switch body := message.Body.(type) {
-		case *wirev1.DeviceMessage_Unbind:
-			u.router.node.Egress.Unbind(now, u.egress, body.Unbind)
-		case *wirev1.DeviceMessage_Keys:
-			u.relay(now, message.RequestId, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: body.Keys}})
-		case *wirev1.DeviceMessage_Path:
-			u.relay(now, message.RequestId, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: body.Path}})
-		}
+		u.router.node.Pool.Call(now, controllers.Call{Request: request, Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
+			u.queueEvent(func(*hosting.Host) { finish(reply) })
+		}})
 	})
 }
 
-func (u hostedUplink) relay(now clock.Instant, requestID uint64, request *wirev1.RouterMessage) {
-	u.router.node.Pool.Call(now, controllers.Call{Request: request, Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
-		message := edge.ConvertHostReply(now, reply)
-		message.RequestId = requestID
-		u.queueEvent(hostedEvent{message: message})
-	}})
+func (u hostedUplink) Unbind(request *wirev1.Unbind) {
+	u.router.runAndFlush(func(now clock.Instant) { u.router.node.Egress.Unbind(now, u.egress, request) })
 }
 
 func (u hostedUplink) Announce(presence *wirev1.Presence) {

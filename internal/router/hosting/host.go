@@ -23,8 +23,9 @@ import (
 type Router interface {
 	// SendFrame sends header and body as one FrameRouted.
 	SendFrame(flags protocol.Flags, header, body []byte)
-	// SendMessage sends a keys, path or unbind message.
-	SendMessage(message *wirev1.DeviceMessage)
+	// Call asks a controller. It calls finish once, with the reply or an error, later and with no lock held.
+	Call(request *wirev1.RouterMessage, finish func(reply *wirev1.ControllerMessage))
+	Unbind(request *wirev1.Unbind)
 	// Announce binds a terminator, or changes whether it is online.
 	Announce(presence *wirev1.Presence)
 }
@@ -54,8 +55,7 @@ type Host struct {
 	configuredIndex uint64
 	terminators     []*terminator
 	// restoreTimer starts the terminators again that the router has withdrawn.
-	restoreTimer  clock.Timer
-	lastRequestID uint64
+	restoreTimer clock.Timer
 }
 
 // New returns a Host with no terminators. It closes when ctx ends.
@@ -103,8 +103,8 @@ func (h *Host) applyConfiguration(now clock.Instant) {
 			existing.remove(now)
 		}
 	}
-	if len(added) > 0 {
-		h.keys.start(now)
+	if len(added) > 0 && !h.keys.timer.IsScheduled() {
+		h.keys.sendRequest(now)
 	}
 	for _, hosted := range added {
 		if err := h.startTerminator(now, hosted); err != nil {
@@ -122,18 +122,12 @@ func (h *Host) HandleFrame(flags protocol.Flags, frame []byte) {
 	}
 }
 
-// HandleMessage applies a reply to Router.SendMessage, lost_routers or unbound.
+// HandleMessage applies lost_routers or unbound.
 func (h *Host) HandleMessage(message *wirev1.EdgeMessage) {
 	h.driver.Lock()
 	defer h.driver.Unlock()
 	now := h.driver.Now()
 	switch body := message.Body.(type) {
-	case *wirev1.EdgeMessage_Keys, *wirev1.EdgeMessage_Error:
-		h.keys.handleReply(now, message)
-	case *wirev1.EdgeMessage_Path:
-		for _, each := range slices.Clone(h.terminators) {
-			each.listener.HandlePathReply(now, body.Path)
-		}
 	case *wirev1.EdgeMessage_LostRouters:
 		h.endpoint.HandleLostRouters(now, body.LostRouters)
 	case *wirev1.EdgeMessage_Unbound:
@@ -161,10 +155,11 @@ func (h *Host) Close() {
 	h.driver.Close()
 }
 
-// sendRequest sends message with a new request ID, and returns the ID.
-func (h *Host) sendRequest(message *wirev1.DeviceMessage) uint64 {
-	h.lastRequestID++
-	message.RequestId = h.lastRequestID
-	h.options.Router.SendMessage(message)
-	return h.lastRequestID
+// callController runs handle with the lock held.
+func (h *Host) callController(request *wirev1.RouterMessage, handle func(now clock.Instant, reply *wirev1.ControllerMessage)) {
+	h.options.Router.Call(request, func(reply *wirev1.ControllerMessage) {
+		h.driver.Lock()
+		defer h.driver.Unlock()
+		handle(h.driver.Now(), reply)
+	})
 }

@@ -94,21 +94,23 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) Announce(presence *wirev1.Presence) { f.presences <- presence }
 
-// SendMessage drops the first request for keys.
-func (f *fixture) SendMessage(message *wirev1.DeviceMessage) {
-	if unbind := message.GetUnbind(); unbind != nil {
-		f.unbinds <- unbind
-	}
+func (f *fixture) Unbind(request *wirev1.Unbind) { f.unbinds <- request }
+
+// Call fails the first request for keys.
+func (f *fixture) Call(message *wirev1.RouterMessage, finish func(*wirev1.ControllerMessage)) {
 	if message.GetKeys() == nil {
 		return
 	}
 	if f.keysRequestCount++; f.keysRequestCount == 1 {
+		f.tasks <- func() {
+			finish(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: apierror.ToProto(apierror.Unavailable)}})
+		}
 		return
 	}
 	statement := &wirev1.TimeStatement{Nonce: message.GetKeys().Nonce, TimeMs: time.Now().UnixMilli(), KeySetHash: token.HashKeySet(f.keySet)}
 	reply := &wirev1.KeysReply{Time: token.SignTimeStatement(f.key, f.device.ClusterID, statement), KeySet: must(token.CertifyKeySet(f.controller, f.keySet))}
 	f.tasks <- func() {
-		f.host.HandleMessage(&wirev1.EdgeMessage{RequestId: message.RequestId, Body: &wirev1.EdgeMessage_Keys{Keys: reply}})
+		finish(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Keys{Keys: reply}})
 	}
 }
 

@@ -154,8 +154,7 @@ func (t *terminator) close(now clock.Instant, cause error) {
 }
 
 func (t *terminator) sendUnbind(isFinished bool) {
-	unbind := &wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsFinished: isFinished}
-	t.host.options.Router.SendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: unbind}})
+	t.host.options.Router.Unbind(&wirev1.Unbind{Binding: uint64(t.listener.Binding()), IsFinished: isFinished})
 }
 
 // SendRouted implements endpoint.ListenerOutput.
@@ -165,7 +164,9 @@ func (t *terminator) SendRouted(_ ids.Router, _ protocol.Flow, flags protocol.Fl
 
 // RequestPath implements endpoint.ListenerOutput.
 func (t *terminator) RequestPath(_ ids.Router, request *wirev1.PathRequest) {
-	t.host.sendRequest(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Path{Path: request}})
+	t.host.callController(&wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: request}}, func(now clock.Instant, reply *wirev1.ControllerMessage) {
+		t.listener.HandlePathReply(now, reply.GetPath())
+	})
 }
 
 // HandleStreamEnd implements endpoint.ListenerOutput.
