@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/egress"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -127,15 +128,19 @@ func (d *Device) handleMessage(now clock.Instant, message *wirev1.DeviceMessage)
 	case *wirev1.DeviceMessage_Login:
 		d.relayLogin(now, requestID, body.Login)
 	case *wirev1.DeviceMessage_Lookup:
-		d.relayLookup(now, requestID, body.Lookup)
+		body.Lookup.Device = d.identity
+		request := &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: body.Lookup}}
+		d.relay(now, requestID, controllers.Call{Need: controllers.NeedDial, MinIndex: body.Lookup.MinIndex, Request: request}, nil)
 	case *wirev1.DeviceMessage_Renew:
-		d.relayRenew(now, requestID, body.Renew)
+		body.Renew.Device = d.identity
+		d.relay(now, requestID, controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: body.Renew}}}, nil)
 	case *wirev1.DeviceMessage_Bind:
 		d.relayBind(now, requestID, body.Bind)
 	case *wirev1.DeviceMessage_Keys:
-		d.relayKeys(now, requestID, body.Keys)
+		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: body.Keys}}}, nil)
 	case *wirev1.DeviceMessage_Path:
-		d.relayPath(now, requestID, body.Path)
+		body.Path.Device = d.identity
+		d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: body.Path}}}, nil)
 	default:
 		d.replyError(requestID, apierror.ToProto(apierror.New(apierror.InvalidArgument, "this router does not know the request's type")))
 	}

@@ -27,20 +27,25 @@ func (d *Device) checkRequest(now clock.Instant) *apiv1.Error {
 	return nil
 }
 
-// relay sends the call's request to a controller, and answers the device with the error or with the result of convert.
+// relay sends the call's request to a controller, and passes on the reply, or the error of accept, which may be nil.
 // It then calls call.Finish, if that is set and the device is still connected.
-func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Call, convert func(clock.Instant, *wirev1.ControllerMessage) *wirev1.EdgeMessage) {
+func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Call, accept func(clock.Instant, *wirev1.ControllerMessage) error) {
 	finish := call.Finish
 	call.Device = d.identity
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) {
 		if d.isRemoved {
 			return
 		}
-		if failure := reply.GetError(); failure != nil {
+		failure := reply.GetError()
+		if failure != nil {
 			d.account.recordFailure(now, failure)
+		} else if accept != nil {
+			failure = apierror.ToProto(accept(now, reply))
+		}
+		if failure != nil {
 			d.replyError(requestID, failure)
 		} else {
-			d.reply(requestID, convert(now, reply))
+			d.reply(requestID, convertReply(reply))
 		}
 		if finish != nil {
 			finish(now, reply)
@@ -48,7 +53,7 @@ func (d *Device) relay(now clock.Instant, requestID uint64, call controllers.Cal
 	}
 	d.server.Scheduler.Submit(now, overload.Task{Key: uint64(d.identity.IdentityId), Size: call.Request.SizeVT(), Timeout: overload.RefusalTimeout, Run: func(now clock.Instant, shed error) {
 		if refusal := cmp.Or(apierror.ToProto(shed), d.checkRequest(now)); refusal != nil {
-			call.Finish(now, &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Error{Error: refusal}})
+			call.Finish(now, controllers.NewErrorReply(refusal))
 		} else if !d.isRemoved {
 			d.server.pool.Call(now, call)
 		}
@@ -67,51 +72,32 @@ func (d *Device) relayLogin(now clock.Instant, requestID uint64, request *wirev1
 	call := controllers.Call{Need: controllers.NeedLogin, MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Login{Login: request}}}
 	call.Finish = func(now clock.Instant, reply *wirev1.ControllerMessage) { d.finishLogin(now, reply.GetError()) }
 	d.loginCount++
-	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
-		login := reply.GetLogin()
-		if login != nil {
+	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) error {
+		if login := reply.GetLogin(); login != nil {
 			d.server.ingress.HandleLogin(now, d.client, login)
 			login.Confirmation = nil
 		}
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Login{Login: login}}
+		return nil
 	})
 }
 
-func (d *Device) relayLookup(now clock.Instant, requestID uint64, request *wirev1.LookupRequest) {
-	request.Device = d.identity
-	call := controllers.Call{Need: controllers.NeedDial, MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Lookup{Lookup: request}}}
-	d.relay(now, requestID, call, func(_ clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Lookup{Lookup: reply.GetLookup()}}
-	})
-}
-
-func (d *Device) relayRenew(now clock.Instant, requestID uint64, request *wirev1.RenewRequest) {
-	request.Device = d.identity
-	call := controllers.Call{Need: controllers.NeedLogin, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Renew{Renew: request}}}
-	d.relay(now, requestID, call, func(_ clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Renew{Renew: reply.GetRenew()}}
-	})
-}
-
-func (d *Device) relayKeys(now clock.Instant, requestID uint64, request *wirev1.KeysRequest) {
-	d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Keys{Keys: request}}}, ConvertHostReply)
-}
-
-func (d *Device) relayPath(now clock.Instant, requestID uint64, request *wirev1.PathRequest) {
-	request.Device = d.identity
-	d.relay(now, requestID, controllers.Call{Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Path{Path: request}}}, ConvertHostReply)
-}
-
-// ConvertHostReply converts a controller's answer to a KeysRequest or a PathRequest, which may be an error.
-func ConvertHostReply(_ clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+func convertReply(reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+	message := new(wirev1.EdgeMessage)
 	switch body := reply.Body.(type) {
+	case *wirev1.ControllerMessage_Login:
+		message.Body = &wirev1.EdgeMessage_Login{Login: body.Login}
+	case *wirev1.ControllerMessage_Lookup:
+		message.Body = &wirev1.EdgeMessage_Lookup{Lookup: body.Lookup}
+	case *wirev1.ControllerMessage_Renew:
+		message.Body = &wirev1.EdgeMessage_Renew{Renew: body.Renew}
+	case *wirev1.ControllerMessage_Bind:
+		message.Body = &wirev1.EdgeMessage_Bind{Bind: body.Bind}
 	case *wirev1.ControllerMessage_Keys:
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Keys{Keys: body.Keys}}
+		message.Body = &wirev1.EdgeMessage_Keys{Keys: body.Keys}
 	case *wirev1.ControllerMessage_Path:
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Path{Path: body.Path}}
-	default:
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: reply.GetError()}}
+		message.Body = &wirev1.EdgeMessage_Path{Path: body.Path}
 	}
+	return message
 }
 
 func (d *Device) checkBind(request *wirev1.BindRequest) error {
@@ -137,18 +123,14 @@ func (d *Device) relayBind(now clock.Instant, requestID uint64, request *wirev1.
 	d.pendingBinds[request.Binding] = pending
 	request.Device = d.identity
 	call := controllers.Call{MinIndex: request.MinIndex, Request: &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Bind{Bind: request}}}
-	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) *wirev1.EdgeMessage {
+	d.relay(now, requestID, call, func(now clock.Instant, reply *wirev1.ControllerMessage) error {
 		grant := reply.GetBind()
-		var err error = apierror.New(apierror.Rejected, "binding=%x was unbound while its bind was unanswered", request.Binding)
-		if grant != nil && !pending.isCancelled {
-			err = d.server.egress.Bind(now, host, &wirev1.Presence{
-				ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
-				Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
-			}, grant)
+		if grant == nil || pending.isCancelled {
+			return apierror.New(apierror.Rejected, "binding=%x was unbound while its bind was unanswered", request.Binding)
 		}
-		if err != nil {
-			return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Error{Error: apierror.ToProto(err)}}
-		}
-		return &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Bind{Bind: grant}}
+		return d.server.egress.Bind(now, host, &wirev1.Presence{
+			ServiceId: grant.ServiceId, HostId: d.identity.IdentityId, HostKey: d.identity.PublicKey, Instance: request.Instance,
+			Binding: request.Binding, Online: true, IsUnhealthy: request.IsUnhealthy, HandshakeKey: request.HandshakeKey, Proof: request.Proof,
+		}, grant)
 	})
 }
