@@ -152,7 +152,7 @@ func (d *dial) handleOffer() {
 func (d *dial) tryOpen(now clock.Instant) bool {
 	t := d.target
 	for !d.awaitsOffer {
-		listener := t.selectListener(now, d.excluded)
+		listener := t.selectListener(d.excluded)
 		if listener == nil {
 			return d.handleExhaustion(now)
 		}
@@ -185,7 +185,7 @@ func (d *dial) handleExhaustion(now clock.Instant) bool {
 		d.finish(nil, d.err)
 		return true
 	}
-	if t.hasOnlyUnreachable(now) {
+	if t.hasOnlyUnreachable() {
 		d.err = apierror.New(apierror.Unavailable, "no host of service %q answers", t.name)
 		return false
 	}
@@ -230,11 +230,8 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 	return nil
 }
 
-// handleTimeout makes new dials prefer other listeners. Early data waits, since the host may have it.
+// handleTimeout covers a host that answers probes and no opens. Early data waits, since the host may have it.
 func (d *dial) handleTimeout(now clock.Instant) {
-	if listener := d.target.findOffered(d.channel.remote.binding); listener != nil && !d.channel.stream.IsAnswered() {
-		listener.avoidedUntil = now.Add(holdDownInterval)
-	}
 	if len(d.EarlyData) == 0 {
 		d.leaveListener(now)
 	} else if !d.channel.stream.IsAnswered() {
@@ -251,7 +248,7 @@ func (d *dial) leaveListener(now clock.Instant) {
 	// The offer may predate a listener that the ingress already knows, and so will not announce.
 	needsOffer := t.offered == nil || !d.isLeaving && t.offeredAt < now
 	d.err, d.isLeaving = c.remote.newSilenceError(), true
-	if c.remote.hasAlternative(now, d.excluded) {
+	if c.remote.hasAlternative(d.excluded) {
 		c.stream.Fail(now, d.err)
 	} else if needsOffer && !t.retry.isPending && t.machine.canOpen() {
 		t.resolve(now, false)

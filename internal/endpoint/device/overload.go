@@ -99,7 +99,7 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 	if blocker.NextAllowedAt(now) == now {
 		blocker = ingress.findListenerLoad(preferred.binding)
 		excluded := slices.Clip(d.excluded)
-		for listener := preferred; listener != nil; listener = d.target.selectListener(now, excluded) {
+		for listener := preferred; listener != nil; listener = d.target.selectListener(excluded) {
 			limit := ingress.findListenerLoad(listener.binding)
 			if limit.NextAllowedAt(now) == now {
 				limit.Take(now)

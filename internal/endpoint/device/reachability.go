@@ -19,12 +19,12 @@ func (t *target) isGone(binding ids.Binding) bool {
 }
 
 // awaitsReturn reports whether the waiting dials have had an offer of their own, whose listeners are all unreachable.
-func (t *target) awaitsReturn(now clock.Instant) bool {
-	return t.hasOnlyUnreachable(now) && !slices.ContainsFunc(t.waiting, func(d *dial) bool { return d.awaitsOffer || d.startedAt > t.offeredAt })
+func (t *target) awaitsReturn() bool {
+	return t.hasOnlyUnreachable() && !slices.ContainsFunc(t.waiting, func(d *dial) bool { return d.awaitsOffer || d.startedAt > t.offeredAt })
 }
 
-func (t *target) hasOnlyUnreachable(now clock.Instant) bool {
-	return t.selectListener(now, nil) == nil && slices.ContainsFunc(t.offered, func(listener offeredListener) bool {
+func (t *target) hasOnlyUnreachable() bool {
+	return t.selectListener(nil) == nil && slices.ContainsFunc(t.offered, func(listener offeredListener) bool {
 		return listener.weight > 0 && t.isUnreachable(listener.binding)
 	})
 }

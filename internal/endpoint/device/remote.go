@@ -103,7 +103,7 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 			r.removeMoving(channel)
 		case !isWaiting:
 			isForeground = isForeground || channel.isQueued || !channel.attachment.isHealthy(now)
-		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout(now))):
+		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
 			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
 		case channel.isDetached() && m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
 			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
@@ -191,14 +191,14 @@ func (r *remote) recordAbsence(now clock.Instant, err error, isWatched bool) {
 }
 
 // hasAlternative reports whether another listener could serve a dial that gives up on this one.
-func (r *remote) hasAlternative(now clock.Instant, excluded []ids.Binding) bool {
-	other := r.target.selectListener(now, append(slices.Clip(excluded), r.binding))
+func (r *remote) hasAlternative(excluded []ids.Binding) bool {
+	other := r.target.selectListener(append(slices.Clip(excluded), r.binding))
 	return other != nil && !other.isRetained
 }
 
 // selectAbsenceTimeout returns how long the stream waits for a listener that is offline, or that only this ingress does not reach.
-func (c *Channel) selectAbsenceTimeout(now clock.Instant) time.Duration {
-	if c.dial != nil && (len(c.dial.EarlyData) == 0 || c.remote.hasAlternative(now, c.dial.excluded)) {
+func (c *Channel) selectAbsenceTimeout() time.Duration {
+	if c.dial != nil && (len(c.dial.EarlyData) == 0 || c.remote.hasAlternative(c.dial.excluded)) {
 		return 0
 	}
 	if errors.Is(c.remote.absenceCause, apierror.NoTerminator) {

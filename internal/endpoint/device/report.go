@@ -14,7 +14,7 @@ const failureReportInterval = time.Minute
 // was reachable it resolves past the ingress's cache, so that a controller logs the failure.
 func (t *target) reportUnreachable(now clock.Instant) {
 	m := t.machine
-	if m.isClosed || now < t.nextReportAt || !m.canOpen() || !t.hasOnlyUnreachable(now) {
+	if m.isClosed || now < t.nextReportAt || !m.canOpen() || !t.hasOnlyUnreachable() {
 		return
 	}
 	t.nextReportAt = now.Add(failureReportInterval)

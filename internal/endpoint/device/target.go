@@ -65,8 +65,6 @@ type offeredListener struct {
 	statement *wirev1.ListenerStatement
 	// isRetained says that the listener has no live egress.
 	isRetained bool
-	// avoidedUntil is set when the listener leaves an open unanswered.
-	avoidedUntil clock.Instant
 }
 
 func (m *Machine) findTarget(name string) *target {
@@ -146,7 +144,7 @@ func (m *Machine) reconcileTarget(now clock.Instant, t *target) {
 	if t.isAuthorized() {
 		t.removeWaiting(func(d *dial) bool { return d.tryOpen(now) })
 	}
-	if len(t.waiting) > 0 && !t.awaitsReturn(now) && t.retry.isDue(m, now, true) {
+	if len(t.waiting) > 0 && !t.awaitsReturn() && t.retry.isDue(m, now, true) {
 		t.resolve(now, t.skipsCache || (t.serviceID != 0 && !t.isAuthorized()))
 	}
 }
@@ -228,11 +226,8 @@ func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint
 			binding: ids.Binding(entry.Binding), rank: entry.Rank, weight: entry.Weight, isRetained: entry.IsRetained,
 			roundTrip: time.Duration(entry.RoundTripUs) * time.Microsecond, encoded: unique.Make(string(entry.Statement)),
 		}
-		if known := t.findOffered(listener.binding); known != nil {
-			listener.avoidedUntil = known.avoidedUntil
-			if known.encoded == listener.encoded {
-				listener.statement = known.statement
-			}
+		if known := t.findOffered(listener.binding); known != nil && known.encoded == listener.encoded {
+			listener.statement = known.statement
 		}
 		offered[index] = listener
 	}
@@ -263,21 +258,16 @@ func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint
 }
 
 // selectListener draws by weight among the best listeners that excluded does not hold, or returns nil.
-func (t *target) selectListener(now clock.Instant, excluded []ids.Binding) (selected *offeredListener) {
-	var bestRank, totalWeight uint64
+func (t *target) selectListener(excluded []ids.Binding) (selected *offeredListener) {
+	var totalWeight uint64
 	for index := range t.offered {
 		candidate := &t.offered[index]
 		if candidate.weight == 0 || t.isUnreachable(candidate.binding) || slices.Contains(excluded, candidate.binding) {
 			continue
 		}
-		rank := uint64(candidate.rank)
-		if now < candidate.avoidedUntil {
-			rank += 1 << 32
-		}
-		if selected == nil || rank < bestRank {
-			bestRank = rank
+		if selected == nil || candidate.rank < selected.rank {
 			totalWeight = 0
-		} else if rank > bestRank {
+		} else if candidate.rank > selected.rank {
 			continue
 		}
 		totalWeight += uint64(candidate.weight)
