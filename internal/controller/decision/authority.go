@@ -34,17 +34,10 @@ type Authority struct {
 	credentials atomic.Pointer[pki.Credentials]
 	blocks      atomic.Pointer[Blocks]
 	signer      atomic.Pointer[signer]
-	limits      atomic.Pointer[versionedLimits]
 	sessions    sessionCache
 	beacons     beaconCache
 	statements  statementCache
 	keySet      atomic.Pointer[certifiedKeySet]
-}
-
-// versionedLimits spares each decision several lookups of the settings by name.
-type versionedLimits struct {
-	version uint64
-	limits  lease.Limits
 }
 
 // signer caches the choice of signing key for one version of the membership.
@@ -72,14 +65,7 @@ func (a *Authority) SetBlocks(identities []ids.Identity) { a.blocks.Store(NewBlo
 func (a *Authority) ReadState() State {
 	// The lease vouches only for snapshots that were published before it was read.
 	status := a.lease.Status()
-	state := State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
-	cached, version := a.limits.Load(), state.Snapshot.Version(apiv1.Kind_KIND_CLUSTER_SETTINGS)
-	if cached == nil || cached.version != version {
-		cached = &versionedLimits{version, state.Limits()}
-		a.limits.Store(cached)
-	}
-	state.limits = cached.limits
-	return state
+	return State{Status: status, Snapshot: a.store.Current(), Blocks: a.blocks.Load()}
 }
 
 // WaitForIndex returns a snapshot at minIndex or later, or STALE_REPLICA after a short wait.

@@ -45,15 +45,10 @@ type State struct {
 	Status   lease.Status
 	Snapshot *store.Snapshot
 	Blocks   *Blocks
-	// limits is zero unless ReadState has copied it from Snapshot.
-	limits lease.Limits
 }
 
 // Limits returns the committed limits.
 func (s *State) Limits() lease.Limits {
-	if s.limits.SessionTTL != 0 {
-		return s.limits
-	}
 	return lease.Limits{SessionTTL: s.Snapshot.SessionTTL(), MaxIsolation: s.Snapshot.MaxIsolation()}
 }
 
