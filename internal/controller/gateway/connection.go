@@ -47,7 +47,6 @@ type Connection struct {
 	executor Executor
 	peer     pki.Peer
 	id       ids.Router
-	metrics  *metricsShard
 
 	// ingress and reporter are nil if the router is only a witness: the
 	// controller was not ready, and lacked the state to check its key.
@@ -110,7 +109,7 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	}
 	isVerified := err == nil
 	c := &Connection{
-		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID), metrics: g.metrics.selectShard(peer.ID),
+		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
 		incarnation: ids.Incarnation(hello.Incarnation), address: hello.Address, released: make(chan struct{}), reportLane: schedule.Lane{Ordered: true},
 	}
 	c.cursor.index = hello.ChangesIndex

@@ -100,7 +100,7 @@ func runScheduled[Reply any](ctx context.Context, g *Gateway, kind operation, de
 	}
 	select {
 	case err := <-task.result:
-		g.metrics.selectShard(identity).observe(kind, err, g.readClock().Sub(arrivedAt))
+		g.metrics.observe(kind, err, g.readClock().Sub(arrivedAt))
 		return reply, err
 	case <-ctx.Done():
 		return nil, apierror.New(apierror.Unavailable, "the request was canceled: %v", ctx.Err())

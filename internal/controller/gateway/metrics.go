@@ -40,28 +40,22 @@ var latencyBounds = [...]time.Duration{
 	50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second,
 }
 
-const (
-	// metricsShardCount keeps workers from contending for one counter's cache line.
-	metricsShardCount = 32
-	// codeCount exceeds every apierror.Code.
-	codeCount = 32
-)
+// codeCount exceeds every apierror.Code.
+const codeCount = 32
 
 type metrics struct {
-	shards                                                               [metricsShardCount]metricsShard
+	operations                                                           [operationCount]operationCounters
 	openedCircuits, delegatedCircuits, reroutedCircuits, revokedCircuits atomic.Uint64
 }
 
-type metricsShard [operationCount]struct {
+type operationCounters struct {
 	buckets  [len(latencyBounds) + 1]atomic.Uint64
 	sum      atomic.Int64
 	outcomes [codeCount]atomic.Uint64
 }
 
-func (m *metrics) selectShard(id uint32) *metricsShard { return &m.shards[id%metricsShardCount] }
-
-func (s *metricsShard) observe(kind operation, err error, latency time.Duration) {
-	counters := &s[kind]
+func (m *metrics) observe(kind operation, err error, latency time.Duration) {
+	counters := &m.operations[kind]
 	bucket, _ := slices.BinarySearch(LatencyBounds, latency)
 	counters.buckets[bucket].Add(1)
 	counters.sum.Add(int64(latency))
@@ -106,24 +100,21 @@ func (g *Gateway) Stats() Stats {
 		router.mutex.Unlock()
 	}
 	for kind := range operationCount {
-		stats.Operations = append(stats.Operations, g.metrics.sumOperation(kind))
+		stats.Operations = append(stats.Operations, g.metrics.readOperation(kind))
 	}
 	return stats
 }
 
-func (m *metrics) sumOperation(kind operation) OperationStats {
-	total := OperationStats{Name: operationNames[kind], Outcomes: map[apierror.Code]uint64{0: 0}, Buckets: make([]uint64, len(latencyBounds)+1)}
-	for shard := range m.shards {
-		counters := &m.shards[shard][kind]
-		total.Sum += time.Duration(counters.sum.Load())
-		for i := range counters.buckets {
-			total.Buckets[i] += counters.buckets[i].Load()
-		}
-		for code := range counters.outcomes {
-			if count := counters.outcomes[code].Load(); count > 0 {
-				total.Outcomes[apierror.Code(code)] += count
-			}
+func (m *metrics) readOperation(kind operation) OperationStats {
+	counters := &m.operations[kind]
+	stats := OperationStats{Name: operationNames[kind], Outcomes: map[apierror.Code]uint64{0: 0}, Sum: time.Duration(counters.sum.Load())}
+	for index := range counters.buckets {
+		stats.Buckets = append(stats.Buckets, counters.buckets[index].Load())
+	}
+	for code := range counters.outcomes {
+		if count := counters.outcomes[code].Load(); count > 0 {
+			stats.Outcomes[apierror.Code(code)] = count
 		}
 	}
-	return total
+	return stats
 }

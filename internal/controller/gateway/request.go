@@ -218,7 +218,7 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 	if err != nil {
 		r.sendError(err)
 	}
-	c.metrics.observe(r.operation, err, c.gateway.readClock().Sub(r.arrivedAt))
+	c.gateway.metrics.observe(r.operation, err, c.gateway.readClock().Sub(r.arrivedAt))
 }
 
 // sendReply refuses a large reply while the connection has a backlog, because a full queue would close it.
