@@ -69,7 +69,7 @@ func (c *Client) listen(ctx context.Context, service string, settings listenOpti
 
 // Accept returns the next connection, a *Conn. It fails only after Close.
 func (l *Listener) Accept() (net.Conn, error) {
-	conn, err := l.queue.Accept(context.Background())
+	conn, err := l.queue.Accept()
 	if err != nil {
 		return nil, fmt.Errorf("accept on %q: %w", l.service, err)
 	}

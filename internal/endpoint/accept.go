@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"context"
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -20,7 +19,7 @@ type AcceptQueue struct {
 	isManual bool
 	changed  *sync.Cond
 	conns    fairqueue.Queue[ids.Identity, *Conn]
-	// closeCause is nil until Close.
+	// closeCause is nil until CloseLocked.
 	closeCause error
 }
 
@@ -46,23 +45,13 @@ func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
 	}
 }
 
-// Accept returns the next stream, or the cause of Close or of the end of ctx. The caller must not hold the lock.
-func (q *AcceptQueue) Accept(ctx context.Context) (*Conn, error) {
-	if ctx.Done() != nil {
-		defer context.AfterFunc(ctx, func() {
-			q.driver.Lock()
-			defer q.driver.Unlock()
-			q.changed.Broadcast()
-		})()
-	}
+// Accept returns the next stream, or the cause of CloseLocked. The caller must not hold the lock.
+func (q *AcceptQueue) Accept() (*Conn, error) {
 	q.driver.Lock()
 	defer q.driver.Unlock()
 	for q.closeCause == nil {
 		conn, isFound := q.conns.Pop()
 		if !isFound {
-			if ctx.Err() != nil {
-				return nil, context.Cause(ctx)
-			}
 			q.changed.Wait()
 			continue
 		}
@@ -73,14 +62,7 @@ func (q *AcceptQueue) Accept(ctx context.Context) (*Conn, error) {
 	return nil, q.closeCause
 }
 
-// Close makes Accept return cause, and rejects or resets the queued streams. The caller must not hold the lock.
-func (q *AcceptQueue) Close(cause error) {
-	q.driver.Lock()
-	defer q.driver.Unlock()
-	q.CloseLocked(cause)
-}
-
-// CloseLocked is Close for a caller that holds the lock.
+// CloseLocked makes Accept return cause, and rejects or resets the queued streams. The caller holds the lock.
 func (q *AcceptQueue) CloseLocked(cause error) {
 	if q.closeCause != nil {
 		return

@@ -2,7 +2,6 @@ package endpoint
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -207,7 +206,7 @@ func (a *association) handleDenied(now clock.Instant, denied *wirev1.Denied) {
 
 // HandleLostRouters gives the streams through ingresses that have failed protocol.AuditTimeout to resume.
 func (e *Endpoint) HandleLostRouters(now clock.Instant, lost *wirev1.LostRouters) {
-	for _, listener := range slices.SortedFunc(maps.Values(e.listeners), func(a, b *Listener) int { return cmp.Compare(a.serial, b.serial) }) {
+	for _, listener := range e.listeners.CloneValues() {
 		for _, router := range lost.GetRouters() {
 			key := associationKey{ids.Router(router.RouterId), ids.Incarnation(router.Incarnation)}
 			if found := listener.associations.Get(key); found != nil && !found.isLost {

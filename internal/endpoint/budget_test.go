@@ -19,7 +19,7 @@ func TestUnreadStreamsLeaveMemoryForOthers(t *testing.T) {
 			(&application{writeLimit: math.MaxInt}).start(n, []*Stream{client.Stream, host}[sending])
 		}
 		n.run(time.Minute)
-		if used := n.host.BufferedSize(); used > limit*6/10 {
+		if used := n.host.budget.Used(); used > limit*6/10 {
 			t.Errorf("one identity holds %d of %d bytes", used, limit)
 		}
 		other := n.dialFrom(n.clients[1], DialOptions{})
@@ -38,7 +38,7 @@ func TestWindowGrowsOnlyByReading(t *testing.T) {
 	client, _ := n.connect(DialOptions{})
 	(&application{writeLimit: math.MaxInt}).start(n, client.Stream)
 	n.run(10 * time.Minute)
-	if used := n.host.BufferedSize(); used > 100<<10 || client.HasEnded() {
+	if used := n.host.budget.Used(); used > 100<<10 || client.HasEnded() {
 		t.Errorf("an unread stream holds %d bytes, error = %v", used, client.Err())
 	}
 }

@@ -4,7 +4,6 @@ package endpoint
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -200,7 +199,7 @@ func newBusyHost(b *testing.B, callerCount int) *busyHost {
 	go h.handleAnswers()
 	go func() {
 		for {
-			go h.serveConn(must(h.queue.Accept(context.Background())))
+			go h.serveConn(must(h.queue.Accept()))
 		}
 	}()
 	b.Cleanup(h.driver.Close)

@@ -84,9 +84,6 @@ func NewConn(driver *Driver, source *Stream) *Conn {
 	return conn
 }
 
-// Stream returns the stream, whose methods need the lock.
-func (c *Conn) Stream() *Stream { return c.stream }
-
 // HandleChange implements Observer.
 func (c *Conn) HandleChange() {
 	if c.isClosed || c.stream.IsReadable() {

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -65,7 +64,7 @@ func (n *liveNetwork) dialConn(options DialOptions) *Conn {
 
 func (n *liveNetwork) connectConns(options DialOptions) (client, host *Conn) {
 	client = n.dialConn(options)
-	host = must(n.queue.Accept(context.Background()))
+	host = must(n.queue.Accept())
 	must(host.Write([]byte{0}))
 	must(client.Read(make([]byte, 1)))
 	return client, host
@@ -81,7 +80,7 @@ func TestConnIsNetConn(t *testing.T) {
 func TestRejectReachesClient(t *testing.T) {
 	n := newLiveNetwork(t, true)
 	client := n.dialConn(DialOptions{EarlyData: []byte("print")})
-	host := must(n.queue.Accept(t.Context()))
+	host := must(n.queue.Accept())
 	if err := host.Reject(errors.New("out of paper")); err != nil {
 		t.Fatal(err)
 	}
@@ -130,15 +129,12 @@ func TestFlowKeepsBoundaries(t *testing.T) {
 
 func TestAcceptEnds(t *testing.T) {
 	n := newLiveNetwork(t, true)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-	defer cancel()
-	if _, err := n.queue.Accept(ctx); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("error = %v", err)
-	}
 	client := n.dialConn(DialOptions{})
-	n.queue.Close(net.ErrClosed)
+	n.queue.driver.Lock()
+	n.queue.CloseLocked(net.ErrClosed)
+	n.queue.driver.Unlock()
 	<-client.Done()
-	if _, err := n.queue.Accept(t.Context()); !errors.Is(err, net.ErrClosed) || !client.Stream().IsRefused() {
+	if _, err := n.queue.Accept(); !errors.Is(err, net.ErrClosed) || !client.stream.IsRefused() {
 		t.Errorf("error = %v, the client has %v", err, client.Err())
 	}
 }

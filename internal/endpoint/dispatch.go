@@ -25,7 +25,7 @@ func (e *Endpoint) HandleRouted(now clock.Instant, flags protocol.Flags, frame [
 	if err != nil {
 		return err
 	}
-	listener := e.listeners[header.Binding]
+	listener := e.listeners.Get(header.Binding)
 	if listener == nil || header.IsReturn {
 		return nil
 	}

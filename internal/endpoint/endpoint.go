@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
 
@@ -61,9 +62,7 @@ type Endpoint struct {
 	token   string
 	targets map[ids.Binding]*target
 
-	listeners map[ids.Binding]*Listener
-	// lastSerial counts the listeners.
-	lastSerial uint64
+	listeners ordered.Map[ids.Binding, *Listener]
 	// accounts holds each identity that has a stream or a handshake at a listener.
 	accounts table[ids.Identity, account]
 	// usage is the sum over accounts.
@@ -91,9 +90,6 @@ func New(config Config) *Endpoint {
 
 // Trust returns the endpoint's cluster time and signing keys, which its owner keeps current.
 func (e *Endpoint) Trust() *secure.Trust { return e.trust }
-
-// BufferedSize returns the bytes that the buffers of all streams occupy.
-func (e *Endpoint) BufferedSize() int64 { return e.budget.Used() }
 
 func (e *Endpoint) requestKeyRefresh(now clock.Instant) {
 	if e.config.RefreshKeys != nil && now >= e.keyRefreshAt {

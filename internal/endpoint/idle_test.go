@@ -130,7 +130,7 @@ func TestIdentitiesTakeTurnsAtAccept(t *testing.T) {
 	n.dialFrom(n.clients[1], DialOptions{})
 	n.run(time.Second)
 	for index, expected := range []string{"scanner", "printer", "scanner"} {
-		if name := must(queue.Accept(t.Context())).PeerName(); name != expected {
+		if name := must(queue.Accept()).PeerName(); name != expected {
 			t.Errorf("accept %d has identity=%q, expected %q", index, name, expected)
 		}
 	}

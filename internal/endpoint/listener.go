@@ -50,8 +50,6 @@ type Listener struct {
 	config   ListenerConfig
 	key      secure.ListenerKey
 	binding  ids.Binding
-	// serial orders the endpoint's listeners.
-	serial uint64
 	// service is 0 until SetServiceID.
 	service ids.Service
 	routers []ids.Router
@@ -106,17 +104,14 @@ func (e *Endpoint) Listen(config ListenerConfig) (*Listener, error) {
 		handshakes:        map[secure.SessionID]*handshake{},
 		heldCircuits:      map[ids.Circuit]struct{}{},
 	}
-	e.lastSerial++
-	listener.serial = e.lastSerial
 	listener.sweepTimer.Fire = listener.sweep
-	if e.listeners == nil {
-		e.listeners = map[ids.Binding]*Listener{}
+	if e.scheduler == nil {
 		scheduler := overload.NewScheduler(overload.Config{
 			Node: fmt.Sprintf("host %q", e.config.Credentials().Name), MinTurnLength: overload.MinOpenTurnLength, AfterInput: e.config.AfterInput,
 		})
 		e.scheduler, e.firstBinding = &scheduler, listener.binding
 	}
-	e.listeners[listener.binding] = listener
+	e.listeners.Set(listener.binding, listener)
 	return listener, nil
 }
 
@@ -190,7 +185,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	l.endedQueue = fifo.Queue[endedStream]{}
 	l.associations = ordered.Map[associationKey, *association]{}
 	l.endpoint.config.Timers.Cancel(&l.sweepTimer)
-	delete(l.endpoint.listeners, l.binding)
+	l.endpoint.listeners.Delete(l.binding)
 }
 
 // checkCapacity returns an error unless the listener can take another stream of payer.

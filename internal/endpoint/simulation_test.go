@@ -274,7 +274,7 @@ func (n *network) checkReleased() {
 		n.Errorf("the listener still has %d streams, usage = %+v", n.listener.streams.count(), n.host.usage)
 	}
 	for _, each := range append(n.clients, n.host) {
-		if size := each.BufferedSize(); size != 0 {
+		if size := each.budget.Used(); size != 0 {
 			n.Errorf("%s still buffers %d bytes", each.config.Credentials().Name, size)
 		}
 	}

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -109,7 +108,7 @@ func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMa
 
 // sweepAttributes resets the streams that have presented a lost attribute, and forgets the losses that no valid token predates.
 func (e *Endpoint) sweepAttributes(now clock.Instant) {
-	for _, listener := range slices.SortedFunc(maps.Values(e.listeners), func(a, b *Listener) int { return cmp.Compare(a.serial, b.serial) }) {
+	for _, listener := range e.listeners.CloneValues() {
 		for _, host := range listener.streams.listValues() {
 			conn, isConn := host.observer.(*Conn)
 			if !isConn || conn.presentedMask == 0 || e.attributeLosses[host.caller.Identity].statement == nil {
