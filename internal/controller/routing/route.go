@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -48,13 +49,7 @@ func (f *routeFinder) findPath(egress ids.Router, limits constraints) path {
 }
 
 func comparePaths(a, b path) int {
-	if a.isUnconfirmed == b.isUnconfirmed {
-		return cmp.Compare(a.cost, b.cost)
-	}
-	if a.isUnconfirmed {
-		return 1
-	}
-	return -1
+	return cmp.Or(ordered.CompareBools(a.isUnconfirmed, b.isUnconfirmed), cmp.Compare(a.cost, b.cost))
 }
 
 // findPair returns up to two paths to the egresses of key, in any order.

@@ -44,7 +44,6 @@ type TerminatorStatus struct {
 	Host     ids.Identity
 	Router   ids.Router
 	Instance string
-	Binding  ids.Binding
 	// Online means that the router is alive, and that the listener is healthy.
 	Online bool
 	// Allowed means that committed policy lets the terminator serve.
@@ -134,7 +133,6 @@ func (n *Network) ListTerminators(state *decision.State, service ids.Service) []
 			Host:        claim.Host,
 			Router:      router,
 			Instance:    member.instance,
-			Binding:     claim.Binding,
 			Online:      member.router.reachability.Load().alive && !member.isOrphaned && !member.isUnhealthy,
 			Allowed:     state.Allows(&access),
 			Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, router, member.instance),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ordered"
 )
 
 // MaxRouteCount is the size of Routes.
@@ -83,13 +84,7 @@ func (r *Routes) recordDelivery(route Route, sentAt clock.Instant) {
 func (r *Routes) Rank() [MaxRouteCount]Route {
 	ranked := [MaxRouteCount]Route{0, 1, 2, 3}
 	slices.SortStableFunc(ranked[:], func(a, b Route) int {
-		if r[a].isUsable != r[b].isUsable {
-			if r[a].isUsable {
-				return -1
-			}
-			return 1
-		}
-		return cmp.Or(cmp.Compare(r[a].failedAt, r[b].failedAt), cmp.Compare(r[b].seenAt, r[a].seenAt))
+		return cmp.Or(ordered.CompareBools(r[b].isUsable, r[a].isUsable), cmp.Compare(r[a].failedAt, r[b].failedAt), cmp.Compare(r[b].seenAt, r[a].seenAt))
 	})
 	return ranked
 }

@@ -188,12 +188,4 @@ func compareDistance(a, b *Session) int {
 	)
 }
 
-func preferTrue(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return -1
-	}
-	return 1
-}
+func preferTrue(a, b bool) int { return ordered.CompareBools(b, a) }

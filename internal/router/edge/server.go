@@ -66,8 +66,6 @@ type Server struct {
 	reportTimer clock.Timer
 	// announced is what every device that must know it has been told.
 	announced *wirev1.Welcome
-	// hadController is whether a controller was available at the last check for an announcement.
-	hadController bool
 	// idleResumptions admits the opens of idle streams that move here. They must all be served, so refusing one would only add load, and they raise no level.
 	idleResumptions overload.Scheduler
 }
@@ -167,10 +165,9 @@ func newWelcomeMessage(welcome *wirev1.Welcome) *wirev1.EdgeMessage {
 func (s *Server) Announce() {
 	welcome := s.newWelcome()
 	// A device does not start to use a router that it believes to have no controller.
-	hasGainedController := welcome.HasController && !s.hadController
-	s.hadController = welcome.HasController
+	hasGainedController := welcome.HasController && !s.announced.HasController
 	concernsAll := hasGainedController || welcome.Draining != s.announced.Draining || welcome.Beacon != nil && s.announced.Beacon == nil ||
-		welcome.HasController && !s.announced.HasController || welcome.IsIsolated != s.announced.IsIsolated
+		welcome.IsIsolated != s.announced.IsIsolated
 	s.announced.HasController = welcome.HasController
 	if !concernsAll && welcome.ViewIndex <= s.announced.ViewIndex {
 		return
