@@ -44,7 +44,7 @@ A mismatch used to fence the member that was behind, and told the operator to em
 
 It now restores any copy, restarts routers, and has two directed faults: the sequence above, and a copy of a recovery's sole voter. The exclusion of
 that copy is gone. The exclusion of wall-clock steps without routers has shrunk to a sole voter and a cluster of two, which have no second clock.
-It still skips the three rollbacks that `docs/consensus.md` lists as limits.
+It still skips the three rollbacks that `docs/internals/consensus.md` lists as limits.
 
 Each safeguard was removed by itself, with 1,000 seeds.
 

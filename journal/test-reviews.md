@@ -75,7 +75,7 @@ These were read by someone other than their author.
 | The leak check waits until no circuit has opened for two heartbeats (6fdb092) | Accepted. A leak is permanent, so waiting cannot hide one, and circuits that moved for ever would time the test out. |
 | The simulation waits 2 s more before it lifts a block that is still pending | Accepted. Only a committed block can be lifted, and no limit on the product changed. |
 | The promise check's clients run without the race detector (a5767a4) | Accepted. Its nodes never ran under it, and its limits are unchanged. |
-| The two-way share of a line is 76%, after one attempt at 80% | Accepted, as stricter than the 72% before. It is below the 90% that T16 asks of one direction, which `docs/transport.md` states. |
+| The two-way share of a line is 76%, after one attempt at 80% | Accepted, as stricter than the 72% before. It is below the 90% that T16 asks of one direction, which `docs/internals/transport.md` states. |
 | `TestStreamsSurviveFaults` runs its ten cases one at a time under the race detector | Accepted on a condition, which is met: they also run together without it, because they alone load one event loop with several clusters. Together under the detector they timed out on 32 cores, with 38% of all CPU time in its page faults, where they had passed before the event loop. Without it they take 0.2 to 4.2 s, as at 1faf3cd. |
 
 One change has had no second review. `TestConnEndings` required a route of exactly three routers, and once got one through both transit routers, with a measured round trip of 79 ms.

@@ -1,5 +1,5 @@
 // Package secure authenticates two endpoints to each other and encrypts their
-// segments, without trusting any router. docs/encryption.md describes the protocol.
+// segments, without trusting any router. docs/internals/encryption.md describes the protocol.
 //
 // The package performs no I/O. Unless a comment says otherwise, its types are
 // not safe for concurrent use.

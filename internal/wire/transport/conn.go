@@ -1,5 +1,5 @@
 // Package transport frames and schedules what nodes send on their TLS
-// connections. docs/transport.md describes the format and the algorithms.
+// connections. docs/internals/transport.md describes the format and the algorithms.
 package transport
 
 import (
