@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,7 @@ type Authority struct {
 	blocks      atomic.Pointer[Blocks]
 	signer      atomic.Pointer[signer]
 	sessions    sessionCache
-	beacons     beaconCache
+	beacons     sync.Map
 	statements  statementCache
 	keySet      atomic.Pointer[certifiedKeySet]
 }

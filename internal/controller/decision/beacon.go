@@ -2,7 +2,6 @@ package decision
 
 import (
 	"crypto/ed25519"
-	"sync"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -15,14 +14,8 @@ import (
 // the longest keepalive interval, at which a device hears a new beacon.
 const maxBeaconAge = 2 * time.Minute
 
-// beaconCache holds the verified beacons of the last maxBeaconAge. Only
-// controllers sign beacons, twice a second each, which bounds its size.
-type beaconCache struct {
-	// mutex is a leaf.
-	mutex    sync.RWMutex
-	verified map[verifiedBeacon]struct{}
-}
-
+// verifiedBeacon is a key of Authority.beacons, which holds those of the last maxBeaconAge.
+// Only controllers sign beacons, twice a second each, which bounds its size.
 type verifiedBeacon struct {
 	timeMs    int64
 	key       token.KeyID
@@ -52,34 +45,17 @@ func (a *Authority) verifyBeacon(state *State, beacon *wirev1.Beacon) error {
 		return state.NewError(apierror.UnknownKey, "signing key %s of the beacon is not committed", key)
 	}
 	entry := verifiedBeacon{beacon.TimeMs, key, [ed25519.PublicKeySize]byte(publicKey), [ed25519.SignatureSize]byte(beacon.Signature)}
-	if a.beacons.contains(entry) {
+	if _, isVerified := a.beacons.Load(entry); isVerified {
 		return nil
 	}
 	if !token.VerifyBeacon(publicKey, a.clusterID, beacon) {
 		return state.NewError(apierror.Unauthenticated, "the beacon has an invalid signature")
 	}
-	a.beacons.insert(entry, state.Status.ClusterTime)
-	return nil
-}
-
-func (c *beaconCache) contains(entry verifiedBeacon) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	_, found := c.verified[entry]
-	return found
-}
-
-func (c *beaconCache) insert(entry verifiedBeacon, now time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.verified == nil {
-		c.verified = map[verifiedBeacon]struct{}{}
-	}
-	oldestMs := now.Add(-maxBeaconAge).UnixMilli()
-	for cached := range c.verified {
-		if cached.timeMs < oldestMs {
-			delete(c.verified, cached)
+	for cached := range a.beacons.Range {
+		if state.Status.ClusterTime.Sub(time.UnixMilli(cached.(verifiedBeacon).timeMs)) > maxBeaconAge {
+			a.beacons.Delete(cached)
 		}
 	}
-	c.verified[entry] = struct{}{}
+	a.beacons.Store(entry, nil)
+	return nil
 }
