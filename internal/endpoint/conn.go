@@ -23,7 +23,7 @@ type Conn struct {
 	stream *Stream
 	// writeMutex keeps concurrent writes from interleaving. Lock order: writeMutex, then driver.
 	writeMutex sync.Mutex
-	// deadlines is indexed by operation. An entry is 0 if there is none.
+	// deadlines is indexed by operation. An entry is clock.Never if there is none.
 	deadlines [2]clock.Instant
 	// blocked is nil unless a call waits.
 	blocked *blockedCalls
@@ -64,7 +64,7 @@ func (c *Conn) wait(direction operation) {
 		c.blocked.changed[reading].L = c.driver
 		c.blocked.changed[writing].L = c.driver
 	}
-	if deadline := c.deadlines[direction]; deadline != 0 {
+	if deadline := c.deadlines[direction]; deadline != clock.Never {
 		timer := &clock.Timer{Fire: func(clock.Instant) { c.wake(direction) }}
 		c.driver.timers.Schedule(timer, deadline)
 		defer c.driver.timers.Cancel(timer)
@@ -79,7 +79,7 @@ func (c *Conn) wait(direction operation) {
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
 func NewConn(driver *Driver, source *Stream) *Conn {
-	conn := &Conn{driver: driver.findCallerLock(source), stream: source}
+	conn := &Conn{driver: driver.findCallerLock(source), stream: source, deadlines: [2]clock.Instant{clock.Never, clock.Never}}
 	source.SetObserver(conn)
 	return conn
 }
@@ -110,7 +110,7 @@ func (c *Conn) checkUsable(direction operation) error {
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	if c.deadlines[direction] != 0 && c.driver.now >= c.deadlines[direction] {
+	if c.driver.now >= c.deadlines[direction] {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -286,14 +286,9 @@ func (c *Conn) SetWriteDeadline(deadline time.Time) error {
 }
 
 func (c *Conn) storeDeadline(deadline time.Time, directions ...operation) error {
-	// time.Until saturates, and the sum must not overflow.
-	const maxDistance = 100 * 365 * 24 * time.Hour
-	return c.applyChange(func(now clock.Instant) error {
+	return c.applyChange(func(clock.Instant) error {
 		for _, direction := range directions {
-			c.deadlines[direction] = 0
-			if !deadline.IsZero() {
-				c.deadlines[direction] = now.Add(min(max(time.Until(deadline), 0), maxDistance))
-			}
+			c.deadlines[direction] = c.driver.ConvertDeadline(deadline)
 			c.wake(direction)
 		}
 		return nil

@@ -96,6 +96,16 @@ func (d *Driver) fireTimers() {
 // Now returns when the lock was taken, on clock.ReadProcessClock.
 func (d *Driver) Now() clock.Instant { return d.now }
 
+// ConvertDeadline returns a deadline of package net on the Driver's clock. It needs the lock.
+func (d *Driver) ConvertDeadline(deadline time.Time) clock.Instant {
+	// time.Until saturates, and the sum must not overflow.
+	const maxTimeout = 100 * 365 * 24 * time.Hour
+	if deadline.IsZero() {
+		return clock.Never
+	}
+	return d.now.Add(min(max(time.Until(deadline), 0), maxTimeout))
+}
+
 // Timers returns the queue that the Driver advances.
 func (d *Driver) Timers() *clock.Queue { return &d.timers }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 )
 
@@ -21,7 +22,7 @@ type PacketQueue struct {
 	changed *sync.Cond
 	flows   ordered.Map[*FlowAddress, *FlowAddress]
 	// readable holds the flows that have a datagram or have ended, in the order in which to serve them.
-	readable   []*FlowAddress
+	readable   fifo.Queue[*FlowAddress]
 	lastNumber uint64
 	// readDeadline and writeDeadline are clock.Never if there is none. timer fires at readDeadline.
 	readDeadline, writeDeadline clock.Instant
@@ -48,7 +49,7 @@ func (f *FlowAddress) String() string { return f.name }
 func (f *FlowAddress) HandleChange() {
 	if !f.isQueued && f.stream.IsReadable() && f.queue.flows.Has(f) {
 		f.isQueued = true
-		f.queue.readable = append(f.queue.readable, f)
+		f.queue.readable.Push(f)
 		f.queue.changed.Signal()
 	}
 }
@@ -75,7 +76,7 @@ func (q *PacketQueue) Offer(now clock.Instant, incoming *endpoint.Stream) {
 // CloseLocked ends every flow. The caller holds the lock.
 func (q *PacketQueue) CloseLocked() {
 	q.isClosed = true
-	q.readable = nil
+	q.readable = fifo.Queue[*FlowAddress]{}
 	for _, flow := range q.flows.CloneValues() {
 		q.closeFlow(flow)
 	}
@@ -106,13 +107,11 @@ func (q *PacketQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err := q.checkUsable(q.readDeadline); err != nil {
 			return 0, nil, err
 		}
-		if len(q.readable) == 0 {
+		if q.readable.IsEmpty() {
 			q.changed.Wait()
 			continue
 		}
-		flow := q.readable[0]
-		q.readable[0] = nil
-		q.readable = q.readable[1:]
+		flow := q.readable.Pop()
 		if !flow.stream.IsReadable() {
 			flow.isQueued = false
 			continue
@@ -146,14 +145,6 @@ func (q *PacketQueue) WriteTo(data []byte, address net.Addr) (int, error) {
 	return flow.stream.Write(q.driver.Now(), data)
 }
 
-func (q *PacketQueue) convertDeadline(deadline time.Time) clock.Instant {
-	const maxTimeout = 100 * 365 * 24 * time.Hour
-	if deadline.IsZero() {
-		return clock.Never
-	}
-	return q.driver.Now().Add(min(max(time.Until(deadline), 0), maxTimeout))
-}
-
 // SetDeadline implements net.PacketConn.
 func (q *PacketQueue) SetDeadline(deadline time.Time) error {
 	if err := q.SetReadDeadline(deadline); err != nil {
@@ -166,7 +157,7 @@ func (q *PacketQueue) SetDeadline(deadline time.Time) error {
 func (q *PacketQueue) SetReadDeadline(deadline time.Time) error {
 	q.driver.Lock()
 	defer q.driver.Unlock()
-	q.readDeadline = q.convertDeadline(deadline)
+	q.readDeadline = q.driver.ConvertDeadline(deadline)
 	q.driver.Timers().Schedule(&q.timer, q.readDeadline)
 	return q.checkUsable(clock.Never)
 }
@@ -175,6 +166,6 @@ func (q *PacketQueue) SetReadDeadline(deadline time.Time) error {
 func (q *PacketQueue) SetWriteDeadline(deadline time.Time) error {
 	q.driver.Lock()
 	defer q.driver.Unlock()
-	q.writeDeadline = q.convertDeadline(deadline)
+	q.writeDeadline = q.driver.ConvertDeadline(deadline)
 	return q.checkUsable(clock.Never)
 }
