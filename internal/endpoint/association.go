@@ -62,8 +62,8 @@ func (a *association) findStream(sequence uint64) *hostEnd {
 	return a.listener.streams.getSlot(a.streams.Get(sequence))
 }
 
-// findAssociation returns the association of header, and creates it if necessary.
-func (l *Listener) findAssociation(now clock.Instant, header *protocol.Header) *association {
+// getOrCreateAssociation returns the association of header.
+func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.Header) *association {
 	key := getAssociationKey(header)
 	found := l.associations.Get(key)
 	if found == nil {

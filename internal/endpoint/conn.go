@@ -79,7 +79,7 @@ func (c *Conn) wait(direction operation) {
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
 func NewConn(driver *Driver, source *Stream) *Conn {
-	conn := &Conn{driver: driver.findCallerLock(source), stream: source, deadlines: [2]clock.Instant{clock.Never, clock.Never}}
+	conn := &Conn{driver: driver.getOrCreateCallerLock(source), stream: source, deadlines: [2]clock.Instant{clock.Never, clock.Never}}
 	source.SetObserver(conn)
 	return conn
 }

@@ -83,7 +83,7 @@ func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, heade
 	}
 	owner := host.association
 	if isMoving {
-		owner = l.findAssociation(now, header)
+		owner = l.getOrCreateAssociation(now, header)
 	}
 	route := owner.learnRoutes(now, header, isNewest)
 	if isMoving {
@@ -154,7 +154,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	l.streams.add(host.id, host)
 	l.openCount++
 	l.endpoint.charge(source.account, usage{streamCount: 1})
-	owner := l.findAssociation(now, header)
+	owner := l.getOrCreateAssociation(now, header)
 	route := owner.learnRoutes(now, header, true)
 	host.attach(now, owner, route, header, incoming)
 	host.receive(now, route, flags, incoming)

@@ -118,8 +118,8 @@ type account struct {
 	identity ids.Identity
 }
 
-// findAccount returns the account of identity, and creates it if necessary. The caller must call charge.
-func (e *Endpoint) findAccount(identity ids.Identity) *account {
+// getOrCreateAccount returns the account of identity. The caller must call charge.
+func (e *Endpoint) getOrCreateAccount(identity ids.Identity) *account {
 	found := e.accounts.get(identity)
 	if found == nil {
 		found = &account{Account: stream.Account{Budget: &e.budget}, identity: identity}

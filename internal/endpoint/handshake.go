@@ -54,7 +54,7 @@ func (l *Listener) holdOpen(now clock.Instant, flags protocol.Flags, header *pro
 	pending := l.handshakes[id]
 	isFirst := pending == nil
 	if isFirst {
-		pending = &handshake{listener: l, id: id, opens: make([]heldOpen, 0, 2), payer: e.findAccount(header.Identity)}
+		pending = &handshake{listener: l, id: id, opens: make([]heldOpen, 0, 2), payer: e.getOrCreateAccount(header.Identity)}
 	}
 	payer := pending.payer
 	// An account that was just created is forgotten again unless it is charged.

@@ -20,8 +20,8 @@ func (l *callerLock) Lock() {
 	l.turn.Unlock()
 }
 
-// findCallerLock returns the lock for the Conn of source. The caller holds the Driver's lock.
-func (d *Driver) findCallerLock(source *Stream) *callerLock {
+// getOrCreateCallerLock returns the lock for the Conn of source. The caller holds the Driver's lock.
+func (d *Driver) getOrCreateCallerLock(source *Stream) *callerLock {
 	index := 0
 	if caller := source.Caller(); caller != nil {
 		index = int(caller.Identity % callerLockCount)

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// settleTime lets a system find its best path, and its second relay.
-	settleTime      = 3 * time.Second
+	// convergenceTime lets a system find its best path, and its second relay.
+	convergenceTime = 3 * time.Second
 	bulkWarmup      = time.Second
 	flowConcurrency = 64
 	// undisturbedGapTime is how long a gap test has the processors to itself.
@@ -182,7 +182,7 @@ func (n *network) measureFlows(ctx context.Context, result *runResult) error {
 			flow.Close()
 		}
 	}
-	return errors.Join(openErr, echoErr, usageErr, testbed.SleepFor(ctx, settleTime))
+	return errors.Join(openErr, echoErr, usageErr, testbed.SleepFor(ctx, convergenceTime))
 }
 
 func (n *network) countRelayedBytes() (byteCounts [2]uint64, err error) {

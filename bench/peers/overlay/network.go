@@ -84,7 +84,7 @@ func (o *options) startNetwork(ctx context.Context, bed *testbed.Testbed, measur
 	if err := bed.WaitUntilReady(ctx, func() error { return n.dial.Connect(ctx) }); err != nil {
 		return nil, err
 	}
-	return n, testbed.SleepFor(ctx, settleTime)
+	return n, testbed.SleepFor(ctx, convergenceTime)
 }
 
 // startServer runs one of this program's own servers.

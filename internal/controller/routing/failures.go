@@ -130,8 +130,8 @@ func (n *Network) propagateLiveness(router *routerState, previous, next *reachab
 	}
 }
 
-// judgeRouter applies the passage of time to a watched router.
-func (n *Network) judgeRouter(router *routerState, now clock.Instant) {
+// checkRouterTimeouts applies the passage of time to a watched router.
+func (n *Network) checkRouterTimeouts(router *routerState, now clock.Instant) {
 	evidence := &router.failure
 	lastHeardAt := evidence.lastHeardAt
 	if router.reporter != nil {
@@ -185,7 +185,7 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	n.mutex.Lock()
 	n.advanceWarmUp(state, now)
 	for _, router := range slices.SortedFunc(maps.Keys(n.watched), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) }) {
-		n.judgeRouter(router, now)
+		n.checkRouterTimeouts(router, now)
 	}
 	maps.DeleteFunc(n.listenerLostAt, func(_ ids.Service, lostAt clock.Instant) bool { return now.Sub(lostAt) > hostReturnTimeout })
 	excluding := slices.Collect(maps.Keys(n.excluding))

@@ -28,6 +28,8 @@ const (
 	closeTimeout = 8 * time.Second
 	// overdueMargin is the least silence of a router that causes a ping.
 	overdueMargin = 60 * time.Millisecond
+	// replyMargin is the least time after which the reply to a request or an open is late.
+	replyMargin = 250 * time.Millisecond
 	// A router that passes nothing on gets checkBurst such pings, and then one in each checkInterval.
 	checkInterval = 2 * time.Second
 	checkBurst    = 3
@@ -91,9 +93,9 @@ type Attachment struct {
 	needsController bool
 	// forwardedAt is when the router last passed on a segment, or another router's notice. Until avoidedUntil the device prefers any other.
 	forwardedAt, avoidedUntil clock.Instant
-	// trial spaces the resolves that test a router before it becomes the ingress, and hasOffered is their outcome.
-	trial      retry
-	hasOffered bool
+	// healthCheck spaces the resolves that test a router before it becomes the ingress, and hasOffered is their outcome.
+	healthCheck retry
+	hasOffered  bool
 	// tokenSerial is the session.serial of the token that the router holds, or 0.
 	tokenSerial uint32
 
@@ -283,7 +285,7 @@ func (a *Attachment) sendRequest(now clock.Instant, message *wirev1.DeviceMessag
 	deadline := now.Add(requestTimeout << a.timeoutDoublings)
 	a.requests.Set(message.RequestId, &request{id: message.RequestId, deadline: deadline, followsIngress: followsIngress, handle: handle})
 	a.sendMessage(message)
-	delay := connectStagger
+	delay := replyMargin
 	if message.GetResolve() != nil {
 		// The router's cache usually answers.
 		delay = a.detector.Latency.Timeout(overdueMargin / 3)

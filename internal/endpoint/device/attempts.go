@@ -42,7 +42,7 @@ func (s *routerSelector) connectRouters(now clock.Instant) {
 	m := s.machine
 	neededCount := s.countNeeded()
 	isUrgent := m.hasWaitingCall() || m.listeners.Len() > 0
-	if s.ingress == nil && !isUrgent && !m.hasReached(now, s.attemptAt) {
+	if s.ingress == nil && !isUrgent && !m.pollDeadline(now, s.attemptAt) {
 		return
 	}
 	// While an attempt is likely to succeed, quick retries of a failed router would only compete with it.
@@ -57,7 +57,7 @@ func (s *routerSelector) connectRouters(now clock.Instant) {
 		}
 		isPreferred := rank < neededCount
 		isPolled := isPreferred && m.listeners.Len() > 0 && !errors.Is(r.retry.err, errUnsuitable)
-		if r.attachment == nil && m.hasReached(now, r.forbidden.backgroundAt) && r.retry.isDue(m, now, isPolled || isForeground) {
+		if r.attachment == nil && m.pollDeadline(now, r.forbidden.backgroundAt) && r.retry.isDue(m, now, isPolled || isForeground) {
 			s.connect(now, r, isPolled)
 		}
 		switch a := r.attachment; {
@@ -111,7 +111,7 @@ func (s *routerSelector) surveyRouters(now clock.Instant) {
 		if r.attachment != nil || r.isForbidden(now) || (isMeasured && (!s.needsStandby(r) || !r.retry.isDue(m, now, false))) {
 			continue
 		}
-		if m.hasReached(now, s.attemptAt) {
+		if m.pollDeadline(now, s.attemptAt) {
 			s.postponeAttempts(now)
 			s.connect(now, r, false)
 			m.wakeBy(s.attemptAt)

@@ -44,13 +44,13 @@ func (l *Listener) maintainBinding(now clock.Instant, a *Attachment, b *binding)
 		a.bindingCount++
 	}
 	hasNewToken := m.selectStaffToken() != "" && b.tokenSerial != m.session.serial
-	isDue := !b.isBound || hasNewToken || l.hasReached(now, b.refreshAt)
+	isDue := !b.isBound || hasNewToken || l.pollDeadline(now, b.refreshAt)
 	retryAt := b.retry.backgroundAt
 	if isForeground := !b.isBound && (l.started != nil || !isDenial(b.retry.err)); isForeground {
 		retryAt = b.retry.foregroundAt
 	}
 	switch {
-	case !isDue || b.retry.isPending || !l.hasReached(now, retryAt):
+	case !isDue || b.retry.isPending || !l.pollDeadline(now, retryAt):
 	case a.requests.Len() < maxRequestCount:
 		b.sendBind(now)
 	case !b.isBlocked:

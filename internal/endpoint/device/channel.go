@@ -169,7 +169,7 @@ func (c *Channel) HandleAccept(now clock.Instant) {
 	if !c.attachment.load.IsActive(now) {
 		c.attachment.saturatedAt = 0
 	}
-	d.target.machine.selection.trialService = d.Service
+	d.target.machine.selection.healthCheckService = d.Service
 	d.finish(c, nil)
 }
 

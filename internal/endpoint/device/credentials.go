@@ -59,7 +59,7 @@ func (m *Machine) observeDirectoryDigest(now clock.Instant, digest uint64) {
 
 func (m *Machine) reconcileDirectory(now clock.Instant) {
 	d := &m.directory
-	if ingress := m.selection.ingress; ingress != nil && d.lookupAt != 0 && m.hasReached(now, d.lookupAt) && d.lookup.isDue(m, now, false) {
+	if ingress := m.selection.ingress; ingress != nil && d.lookupAt != 0 && m.pollDeadline(now, d.lookupAt) && d.lookup.isDue(m, now, false) {
 		m.lookUpDirectory(now, ingress)
 	}
 	if d.fetchAt == 0 {

@@ -85,7 +85,7 @@ func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channe
 		return func(clock.Instant, error) {}
 	}
 	m.start(now)
-	d := &dial{DialRequest: request, target: m.findTarget(request.Service), startedAt: now, done: done}
+	d := &dial{DialRequest: request, target: m.getOrCreateTarget(request.Service), startedAt: now, done: done}
 	d.timer.Fire = d.handleTimeout
 	d.awaitsOffer = m.canOpen() && d.shouldResolveFirst(now)
 	if !m.canOpen() || !d.target.isAuthorized() || !d.tryOpen(now) {
@@ -225,7 +225,7 @@ func (d *dial) open(now clock.Instant, listener *offeredListener) error {
 		m.sendResolve(now, ingress, &wirev1.Resolve{Service: t.name, Binding: uint64(listener.binding)}, func(clock.Instant, *wirev1.Offer, error) {})
 	}
 	roundTrip := channel.attach(now, ingress)
-	m.config.Timers.Schedule(&d.timer, now.Add((connectStagger+3*roundTrip)<<min(d.timeoutCount, maxRequestDoublings)))
+	m.config.Timers.Schedule(&d.timer, now.Add((replyMargin+3*roundTrip)<<min(d.timeoutCount, maxRequestDoublings)))
 	t.recordUse(now)
 	return nil
 }

@@ -219,7 +219,7 @@ func TestLostStreamsResumeInOneBatch(t *testing.T) {
 	if after := device.Stats(); after.Resolves > before.Resolves+7 || after.DialAttempts != before.DialAttempts {
 		t.Errorf("stats went from %+v to %+v, expected at most 7 resolves and no circuit", before, after)
 	}
-	if device.movingRemotes.Len() != 0 || device.findTarget(testService).remotes.Len() != 0 {
+	if device.movingRemotes.Len() != 0 || device.getOrCreateTarget(testService).remotes.Len() != 0 {
 		t.Error("the device still holds the listener")
 	}
 }

@@ -45,7 +45,7 @@ func (a *Attachment) computePongDeadline() clock.Instant {
 	if a.pingID == 0 || a.isSuspect {
 		return clock.Never
 	}
-	return max(a.pingedAt, a.healthyAt).Add(4 * a.detector.Latency.Timeout(connectStagger))
+	return max(a.pingedAt, a.healthyAt).Add(4 * a.detector.Latency.Timeout(replyMargin))
 }
 
 // isForwarding is false for a router that has no link, does not hear the device, or is avoided.
@@ -98,7 +98,7 @@ func (c *Channel) checkForwarding(now clock.Instant) {
 	if len(m.selection.routers) < 2 {
 		return
 	}
-	if a.pingID == 0 && now >= max(a.pingedAt.Add(connectStagger), a.computeNextCheckTime()) {
+	if a.pingID == 0 && now >= max(a.pingedAt.Add(replyMargin), a.computeNextCheckTime()) {
 		a.sendPing(now)
 		m.wakeBy(a.computePongDeadline())
 	}

@@ -126,7 +126,7 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 	}
 	if a.requests.Len() > 0 {
 		a.isAwaited = true
-		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(connectStagger), a.computeNextCheckTime()))
+		a.detector.Expect(max(now, a.detector.ReceivedAt().Add(replyMargin), a.computeNextCheckTime()))
 	}
 	a.detector.Grace = m.config.Timers.Lateness.Grace(now)
 	if a.detector.Check(now) || now >= a.computePingDeadline() {
@@ -145,7 +145,7 @@ func (a *Attachment) handleTimer(now clock.Instant) {
 	a.expireRequests(now)
 	deadline := a.computeDeadline()
 	if a.requests.Len() > 0 {
-		deadline = min(deadline, now.Add(connectStagger))
+		deadline = min(deadline, now.Add(replyMargin))
 	}
 	m.config.Timers.Schedule(&a.timer, deadline)
 }

@@ -163,7 +163,7 @@ func (l *Listener) reconcile(now clock.Instant) {
 		l.failStart(now, m.session.retry.err)
 	}
 	// An open that is on its way gets a refusal that lets its early data go to another listener.
-	if l.isDraining && l.endpoint.StreamCount() == 0 && l.hasReached(now, l.closedAt.Add(drainDelay)) {
+	if l.isDraining && l.endpoint.StreamCount() == 0 && l.pollDeadline(now, l.closedAt.Add(drainDelay)) {
 		l.finish(now, ErrClosed)
 	}
 	if m.listeners.Has(l) && !awaitsLogin && m.endpoint.Trust().IsValid() {
@@ -205,7 +205,7 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 		}
 	}
 	isComplete := healthyCount >= l.options.RouterCount || expectedCount+m.selection.expectedCount == 0
-	if l.started != nil && l.firstBoundAt != 0 && (isComplete || l.hasReached(now, l.firstBoundAt.Add(2*connectStagger))) {
+	if l.started != nil && l.firstBoundAt != 0 && (isComplete || l.pollDeadline(now, l.firstBoundAt.Add(2*replyMargin))) {
 		l.reportStart(l, nil)
 	}
 }

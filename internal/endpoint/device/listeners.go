@@ -66,8 +66,8 @@ func (l *Listener) markChanged() {
 	}
 }
 
-// hasReached reports whether deadline has passed, and otherwise reconciles the listener when it does.
-func (l *Listener) hasReached(now, deadline clock.Instant) bool {
+// pollDeadline reports whether deadline has passed, and otherwise reconciles the listener when it does.
+func (l *Listener) pollDeadline(now, deadline clock.Instant) bool {
 	if now < deadline {
 		l.machine.config.Timers.ScheduleBy(&l.timer, deadline)
 	}

@@ -156,8 +156,8 @@ func (m *Machine) wakeBy(deadline clock.Instant) {
 	}
 }
 
-// hasReached reports whether deadline has passed, and otherwise runs reconcile when it does.
-func (m *Machine) hasReached(now, deadline clock.Instant) bool {
+// pollDeadline reports whether deadline has passed, and otherwise runs reconcile when it does.
+func (m *Machine) pollDeadline(now, deadline clock.Instant) bool {
 	if now < deadline {
 		m.wakeBy(deadline)
 	}

@@ -103,9 +103,9 @@ func (m *Machine) reconcileRemote(now clock.Instant, r *remote) {
 			r.removeMoving(channel)
 		case !isWaiting:
 			isForeground = isForeground || channel.isQueued || !channel.attachment.isHealthy(now)
-		case r.absentAt != 0 && m.hasReached(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
+		case r.absentAt != 0 && m.pollDeadline(now, r.absentAt.Add(channel.selectAbsenceTimeout())):
 			channel.stream.Fail(now, fmt.Errorf("the host has been offline for %s: %w", now.Sub(r.absentAt).Round(time.Second), r.absenceCause))
-		case channel.isDetached() && m.hasReached(now, channel.lostAt.Add(maxDetachedTime)):
+		case channel.isDetached() && m.pollDeadline(now, channel.lostAt.Add(maxDetachedTime)):
 			cause := apierror.New(apierror.CircuitLost, "no circuit to service %q for %s", r.target.name, maxDetachedTime)
 			channel.stream.Fail(now, m.joinLastError(cause, cmp.Or(r.retry.err, r.lossCause)))
 		default:

@@ -42,9 +42,9 @@ type retry struct {
 // isDue reports whether an attempt may start now, and otherwise runs reconcile when it may.
 func (r *retry) isDue(m *Machine, now clock.Instant, isForeground bool) bool {
 	if isForeground {
-		return !r.isPending && m.hasReached(now, r.foregroundAt)
+		return !r.isPending && m.pollDeadline(now, r.foregroundAt)
 	}
-	return !r.isPending && m.hasReached(now, r.backgroundAt)
+	return !r.isPending && m.pollDeadline(now, r.backgroundAt)
 }
 
 // finish records the outcome of the pending attempt.

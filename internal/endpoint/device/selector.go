@@ -46,8 +46,8 @@ type routerSelector struct {
 	// nextStallAt follows a move from a stalled one, by stallBackoff, and is the earliest further such move.
 	returnAt, nextStallAt clock.Instant
 	stallBackoff          liveness.Backoff
-	// trialService is the service of the last accepted dial.
-	trialService string
+	// healthCheckService is the service of the last accepted dial.
+	healthCheckService string
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
 	pinned string
 	roams  waitList
@@ -147,7 +147,7 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 	case current.isHealthy(now):
 		// The router confirms the session and fetches its tickets meanwhile.
 		best.presentToken()
-		isSettled := best.hasController() && !best.isSuspect && s.machine.hasReached(now, max(best.healthyAt.Add(holdDownInterval), s.returnAt))
+		isSettled := best.hasController() && !best.isSuspect && s.machine.pollDeadline(now, max(best.healthyAt.Add(holdDownInterval), s.returnAt))
 		if !isSettled || !s.verifyRouter(now, best, maxRetryDelay) {
 			return nil
 		}
@@ -158,7 +158,7 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 			return nil
 		}
 		// After a silence of both, the first to answer is no better.
-		if best.suspectAt > current.detector.ReceivedAt() && !s.machine.hasReached(now, best.healthyAt.Add(probeMargin)) {
+		if best.suspectAt > current.detector.ReceivedAt() && !s.machine.pollDeadline(now, best.healthyAt.Add(probeMargin)) {
 			return nil
 		}
 	case !current.isForwarding(now) && !s.verifyRouter(now, best, holdDownInterval):
@@ -171,15 +171,15 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 // A router that has just started may lack links, and one at a site that is cut off may not yet know that it can confirm no session.
 func (s *routerSelector) verifyRouter(now clock.Instant, a *Attachment, timeout time.Duration) (isVerified bool) {
 	m := s.machine
-	if a.hasOffered || s.trialService == "" || !m.hasToken() || m.hasReached(now, a.healthyAt.Add(timeout)) {
+	if a.hasOffered || s.healthCheckService == "" || !m.hasToken() || m.pollDeadline(now, a.healthyAt.Add(timeout)) {
 		return true
 	}
-	if a.trial.isDue(m, now, false) {
-		a.trial.isPending = true
+	if a.healthCheck.isDue(m, now, false) {
+		a.healthCheck.isPending = true
 		a.presentToken()
-		m.sendResolve(now, a, &wirev1.Resolve{Service: s.trialService}, func(now clock.Instant, offer *wirev1.Offer, err error) {
+		m.sendResolve(now, a, &wirev1.Resolve{Service: s.healthCheckService}, func(now clock.Instant, offer *wirev1.Offer, err error) {
 			a.hasOffered = slices.ContainsFunc(offer.GetListeners(), func(listener *wirev1.OfferedListener) bool { return listener.Weight > 0 })
-			a.trial.finish(m, now, cmp.Or[error](err, apierror.NoPath))
+			a.healthCheck.finish(m, now, cmp.Or[error](err, apierror.NoPath))
 		})
 	}
 	return false
@@ -273,7 +273,7 @@ func (s *routerSelector) closeIfUnused(now clock.Instant, a *Attachment) {
 	// Such a router announces its return, which costs less than connecting again.
 	case a.isInUse() || a.usedAt == now || (a.welcome.GetIsIsolated() || a.welcome.GetDraining()) && s.findHealthy(now) == nil:
 		a.usedAt = now
-	case a.usedAt != 0 && !m.hasReached(now, a.usedAt.Add(lingerTime)):
+	case a.usedAt != 0 && !m.pollDeadline(now, a.usedAt.Add(lingerTime)):
 	case a.isHealthy(now) || !slices.Contains(s.routers, a.router):
 		m.disconnect(now, a, nil)
 	default:

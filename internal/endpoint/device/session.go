@@ -22,6 +22,8 @@ const (
 	maxStaffRetryDelay = protocol.DeviceKeepalive / 2
 	// degradedLeaseAge shows a lost quorum, because a healthy controller renews its lease every second.
 	degradedLeaseAge = 5 * time.Second
+	// minRefreshDelay keeps a very short token from causing a loop of logins.
+	minRefreshDelay = 250 * time.Millisecond
 )
 
 // Login is the outcome of one login or refresh attempt.
@@ -176,7 +178,7 @@ func (m *Machine) isLoginDue(now clock.Instant, hasToken bool) bool {
 	if !hasToken && !isInUse {
 		return false
 	}
-	return m.hasReached(now, now.Add(s.refreshAt.Sub(m.config.Clock.Now()))) && s.retry.isDue(m, now, false)
+	return m.pollDeadline(now, now.Add(s.refreshAt.Sub(m.config.Clock.Now()))) && s.retry.isDue(m, now, false)
 }
 
 // HandleIDToken answers Output.FetchIDToken.
@@ -318,7 +320,7 @@ func (m *Machine) computeRefreshDelay(reply *wirev1.LoginReply) time.Duration {
 	if age >= min(degradedLeaseAge, limit*2/5) && age < limit*7/10 {
 		delay = min(delay, m.drawDuration(limit, 0.7, 0.95)-age)
 	}
-	return max(delay, connectStagger)
+	return max(delay, minRefreshDelay)
 }
 
 // keyRefresh keeps cluster time and the signing keys current where logins do not.

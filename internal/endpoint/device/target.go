@@ -67,7 +67,7 @@ type offeredListener struct {
 	isRetained bool
 }
 
-func (m *Machine) findTarget(name string) *target {
+func (m *Machine) getOrCreateTarget(name string) *target {
 	found := m.targets.Get(name)
 	if found == nil {
 		found = &target{machine: m, name: name}

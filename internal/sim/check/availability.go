@@ -133,31 +133,31 @@ func (a *Analysis) isDisturbedAgain(restart history.RouterRestart) bool {
 	})
 }
 
-// Excuse is a reason, from the ground truth, for which a connect was allowed to fail.
-type Excuse string
+// Exemption is a reason, from the ground truth, for which a connect was allowed to fail.
+type Exemption string
 
 // The excuses, in the order in which they are tried.
 const (
-	ExcuseNoPath       Excuse = "the faults left no path between the device and a running host"
-	ExcuseNoController Excuse = "the device's routers reached no controller, and it needed a login or a dial"
-	ExcuseIsolation    Excuse = "the controllers had been without quorum up to their isolation limit, and must refuse"
-	ExcuseNone         Excuse = "none"
+	ExemptionNoPath       Exemption = "the faults left no path between the device and a running host"
+	ExemptionNoController Exemption = "the device's routers reached no controller, and it needed a login or a dial"
+	ExemptionIsolation    Exemption = "the controllers had been without quorum up to their isolation limit, and must refuse"
+	ExemptionNone         Exemption = "none"
 )
 
-// FindExcuse explains the failure of an allowed connect. Unlike the rules, it
+// FindExemption explains the failure of an allowed connect. Unlike the rules, it
 // excuses only what the ground truth certainly made impossible.
-func (a *Analysis) FindExcuse(connect history.Connect) Excuse {
+func (a *Analysis) FindExemption(connect history.Connect) Exemption {
 	end := connect.Start + connect.Latency
 	// Tokens are refreshed before half of their lifetime.
 	maySessionHaveExpired := connect.Start > a.firstWithoutController+a.run.SessionTTL/2
 	isPastLimit := a.Truth.getExpired(end, end, a.Truth.getCertainLease())&a.Truth.getRunning(end, end) != 0
 	switch {
 	case connect.Ineligible:
-		return ExcuseNoPath
+		return ExemptionNoPath
 	case connect.NoController && (connect.Cold || a.run.IsTicketCacheOff || maySessionHaveExpired):
-		return ExcuseNoController
+		return ExemptionNoController
 	case isPastLimit && !a.mustServe(connect.Start):
-		return ExcuseIsolation
+		return ExemptionIsolation
 	}
-	return ExcuseNone
+	return ExemptionNone
 }

@@ -108,7 +108,7 @@ func addRecovery(h *history.History, survivors ...ids.Controller) {
 	h.Reads[3] = newRead(250*second, true, 1<<epochShift, 101, 101)
 }
 
-func TestRulingsExcuseEvents(t *testing.T) {
+func TestRulingsExemptEvents(t *testing.T) {
 	for name, change := range map[string]func(*history.History){
 		"nothing unusual":                      func(*history.History) {},
 		"an unknown outcome may never apply":   func(h *history.History) { h.Reads[3].Entries[0].Value = 102 },

@@ -45,7 +45,7 @@ func sharesRouter(path, routers []ids.Router) bool {
 func (a *Analysis) findFirstBreak(stream history.Stream) time.Duration {
 	first := history.Forever
 	for _, fault := range a.Faults {
-		if !breaksPaths(fault) || fault.End+settleTime < stream.Start {
+		if !breaksPaths(fault) || fault.End+recoveryAllowance < stream.Start {
 			continue
 		}
 		if len(stream.Path) == 0 || actsOnEndpoints(fault) || sharesRouter(stream.Path, fault.Routers) {
@@ -140,7 +140,7 @@ func (a *Analysis) checkRepairs(rule *Rule) {
 	mustRepair := func(from, to time.Duration) bool {
 		return a.Truth.getServing(from, to) != 0 && !slices.ContainsFunc(a.Faults, func(fault history.Fault) bool {
 			recoverable := fault.Kind == history.FaultRoam || stopsNodes(fault.Kind) && !mayStopAnyEndpoint(fault) && (fault.Transit || fault.Kind != history.FaultPause)
-			return breaksPaths(fault) && !recoverable && fault.Start <= to && fault.End+settleTime >= from
+			return breaksPaths(fault) && !recoverable && fault.Start <= to && fault.End+recoveryAllowance >= from
 		})
 	}
 	for _, stream := range a.Streams {

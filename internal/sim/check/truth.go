@@ -10,9 +10,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/history"
 )
 
-// settleTime is how long a fault still counts after it is undone, to cover a
+// recoveryAllowance is how long a fault still counts after it is undone, to cover a
 // process start, reconnection, an election and catching up.
-const settleTime = 5 * time.Second
+const recoveryAllowance = 5 * time.Second
 
 // controllerSet has bit i for Run.Controllers[i].
 type controllerSet uint64
@@ -48,7 +48,7 @@ func newTruth(recorded *history.History) *Truth {
 	truth := &Truth{run: run, faults: recorded.Faults, all: 1<<len(run.Controllers) - 1}
 	boundaries := []time.Duration{-history.Forever}
 	for _, fault := range recorded.Faults {
-		boundaries = append(boundaries, fault.Start, fault.End, fault.End+settleTime)
+		boundaries = append(boundaries, fault.Start, fault.End, fault.End+recoveryAllowance)
 	}
 	slices.Sort(boundaries)
 	for _, start := range slices.Compact(boundaries) {
@@ -93,7 +93,7 @@ func (t *Truth) computeState(now time.Duration) state {
 			continue
 		}
 		nodes, peers := t.getSet(fault.Controllers...), t.getSet(fault.PeerControllers...)
-		active, unsettled := now < fault.End, now < fault.End+settleTime
+		active, unsettled := now < fault.End, now < fault.End+recoveryAllowance
 		switch {
 		case fault.Kind == history.FaultRecover:
 			memberships, members = append(memberships, nodes), nodes

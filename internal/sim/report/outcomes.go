@@ -56,8 +56,8 @@ func measureDataGaps(analysis *check.Analysis) []DataGap {
 // FailedConnects is the allowed connects that failed with one code, for one reason.
 type FailedConnects struct {
 	Code string `json:"code"`
-	// Excuse is why the scenario allowed the failures, or "none".
-	Excuse check.Excuse `json:"excuse"`
+	// Exemption is why the scenario allowed the failures, or "none".
+	Exemption check.Exemption `json:"excuse"`
 	// FirstMs and LastMs are intended starts.
 	FirstMs float64 `json:"first_ms"`
 	LastMs  float64 `json:"last_ms"`
@@ -69,7 +69,7 @@ func groupFailedConnects(analysis *check.Analysis) []FailedConnects {
 	byCause := map[FailedConnects][]history.Connect{}
 	for _, connect := range analysis.Connects {
 		if connect.Access == history.AccessAllowed && connect.Code != 0 {
-			key := FailedConnects{Code: connect.Code.Error(), Excuse: analysis.FindExcuse(connect)}
+			key := FailedConnects{Code: connect.Code.Error(), Exemption: analysis.FindExemption(connect)}
 			byCause[key] = append(byCause[key], connect)
 		}
 	}
@@ -86,7 +86,7 @@ func groupFailedConnects(analysis *check.Analysis) []FailedConnects {
 		groups = append(groups, group)
 	}
 	slices.SortFunc(groups, func(a, b FailedConnects) int {
-		return cmp.Or(cmp.Compare(a.FirstMs, b.FirstMs), cmp.Compare(a.Code, b.Code), cmp.Compare(a.Excuse, b.Excuse))
+		return cmp.Or(cmp.Compare(a.FirstMs, b.FirstMs), cmp.Compare(a.Code, b.Code), cmp.Compare(a.Exemption, b.Exemption))
 	})
 	return groups
 }

@@ -58,7 +58,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	for _, group := range r.FailedConnects {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", group.TimeToFailure.Count, group.Code, formatSeconds(group.FirstMs), formatSeconds(group.LastMs),
-			formatFigure(group.TimeToFailure.P99Ms), group.Excuse)
+			formatFigure(group.TimeToFailure.P99Ms), group.Exemption)
 	}
 	if r.Transfers.Count > 0 {
 		fmt.Fprintf(table, "\nTransfers: %d of %d failed\n", r.Transfers.Failed, r.Transfers.Count)

@@ -15,9 +15,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/sim/scenario"
 )
 
-// settleTime keeps a node out of a new outage just after its last one, so that
+// holdDownInterval keeps a node out of a new outage just after its last one, so that
 // its start and stop cannot overtake each other.
-const settleTime = 500 * time.Millisecond
+const holdDownInterval = 500 * time.Millisecond
 
 // Episode is one fault on specific nodes, with its end.
 type Episode struct {
@@ -217,7 +217,7 @@ func (r *Resolver) selectNodes(index int, purpose string, target *scenario.Targe
 
 	isDown := func(node plan.NodeID) bool {
 		end, exists := r.outageEnds[node]
-		return exists && fault.At < end+settleTime
+		return exists && fault.At < end+holdDownInterval
 	}
 	affectedRacks := map[int]bool{}
 	for node := range r.outageEnds {
