@@ -37,8 +37,9 @@ func Forward(ctx context.Context, listener net.Listener, service string, dial Di
 	})
 }
 
-// PipeWithActivity is relay.Pipe that aborts both connections when ctx ends. It calls touch whenever data passes.
+// PipeWithActivity is relay.Pipe that aborts both connections when ctx ends. It calls touch at once, and whenever data passes.
 func PipeWithActivity(ctx context.Context, incoming, outgoing net.Conn, touch func(), logger *slog.Logger) {
+	touch()
 	client := incoming.RemoteAddr()
 	defer context.AfterFunc(ctx, func() {
 		relay.Abort(outgoing)

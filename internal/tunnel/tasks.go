@@ -8,12 +8,17 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/fairtable"
 )
 
-// TaskTable bounds the connections, handshakes or queries in progress. At its limit, a new
-// one cancels the idlest of the client that has the most. It is safe for concurrent use.
+// pendingShare is the part of a full TaskTable, as a divisor, that pending tasks may take from established ones.
+const pendingShare = 8
+
+// TaskTable bounds the connections, handshakes or queries in progress. At its limit, a new one cancels the idlest of
+// the client that has the most: a pending one if those have their share, or else an established one. It is safe for concurrent use.
 type TaskTable struct {
+	limit int
 	// mutex guards the fields below, and is a leaf in every lock order.
 	mutex sync.Mutex
-	tasks *fairtable.Table[netip.Addr, *Task, *Task]
+	// A task is pending until its first Touch.
+	pending, established *fairtable.Table[netip.Addr, *Task, *Task]
 	// runningCount also counts the tasks that were canceled and have not finished. finished signals its decrease.
 	runningCount int
 	finished     sync.Cond
@@ -25,22 +30,30 @@ type Task struct {
 	Context context.Context
 	cancel  context.CancelFunc
 	table   *TaskTable
+	client  netip.Addr
 }
 
 // NewTaskTable returns an empty table for limit tasks.
 func NewTaskTable(limit int) *TaskTable {
-	table := &TaskTable{tasks: fairtable.New[netip.Addr, *Task, *Task](limit)}
+	table := &TaskTable{limit: limit, pending: fairtable.New[netip.Addr, *Task, *Task](limit), established: fairtable.New[netip.Addr, *Task, *Task](limit)}
 	table.finished.L = &table.mutex
 	return table
 }
 
 // Start never refuses. The caller must call Finish once.
 func (t *TaskTable) Start(ctx context.Context, client netip.Addr) *Task {
-	started := &Task{table: t}
+	started := &Task{table: t, client: client}
 	started.Context, started.cancel = context.WithCancel(ctx)
 	t.mutex.Lock()
 	t.runningCount++
-	evicted, didEvict := t.tasks.Add(client, started, started)
+	evicted, didEvict := t.pending.Add(client, started, started)
+	switch {
+	case t.pending.Len()+t.established.Len() <= t.limit:
+	case t.pending.Len() > max(1, t.limit/pendingShare):
+		evicted, didEvict = t.pending.Evict()
+	default:
+		evicted, didEvict = t.established.Evict()
+	}
 	t.mutex.Unlock()
 	if didEvict {
 		evicted.cancel()
@@ -52,7 +65,7 @@ func (t *TaskTable) Start(ctx context.Context, client netip.Addr) *Task {
 func (t *TaskTable) Len() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.tasks.Len()
+	return t.pending.Len() + t.established.Len()
 }
 
 // Wait returns once every task has finished.
@@ -64,11 +77,15 @@ func (t *TaskTable) Wait() {
 	}
 }
 
-// Touch makes the task the most recently used.
+// Touch makes the task established, and the most recently used.
 func (t *Task) Touch() {
 	t.table.mutex.Lock()
 	defer t.table.mutex.Unlock()
-	t.table.tasks.Touch(t)
+	if _, isPending := t.table.pending.Get(t); isPending {
+		t.table.pending.Remove(t)
+		t.table.established.Add(t.client, t, t)
+	}
+	t.table.established.Touch(t)
 }
 
 // Finish ends the context and frees the entry.
@@ -76,7 +93,8 @@ func (t *Task) Finish() {
 	t.cancel()
 	t.table.mutex.Lock()
 	defer t.table.mutex.Unlock()
-	t.table.tasks.Remove(t)
+	t.table.pending.Remove(t)
+	t.table.established.Remove(t)
 	t.table.runningCount--
 	t.table.finished.Broadcast()
 }
