@@ -1,5 +1,7 @@
 # One event loop for each process
 
+The loop and `processors` were later [removed](runtime-removal.md).
+
 ## Problem
 
 A transit router spent 52 µs on each forwarded frame, on a processor that encrypts it in under 1 µs. `perf` showed why the earlier profiles had looked flat:

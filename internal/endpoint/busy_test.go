@@ -260,7 +260,7 @@ func (h *busyHost) readFrames(route int) {
 			segment.Counter = caller.counter.Add(1)
 			segment.Generation = 1
 			segment.Window = 64 << 10
-			workspace := seal(&caller.key, secure.FromClient, secure.Envelope{Form: secure.FormData}, &segment)
+			workspace := seal(new(caller.key), secure.FromClient, secure.Envelope{Form: secure.FormData}, &segment)
 			encoded = append(encoded, workspace.Buffer...)
 			workspacePool.Put(workspace)
 		}
@@ -278,7 +278,12 @@ func (h *busyHost) serveConn(conn *Conn) {
 	index := int(binary.BigEndian.Uint64(request[:]))
 	busyRequestPool.Put(request)
 	// The caller borrows the key, and so skips its half of the handshake.
-	h.callers[index].key = conn.stream.key
+	conn.driver.Lock()
+	key := conn.stream.key
+	conn.driver.Unlock()
+	// The callers are outside the heap, so they hold no expanded key.
+	key.Evict()
+	h.callers[index].key = key
 	_ = conn.PeerName()
 	must(conn.Write(getContent(0, busyReplySize)))
 	if index < busyEchoCount {

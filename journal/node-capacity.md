@@ -1,0 +1,65 @@
+# What one core serves
+
+## Rooflines
+
+`perf` on one real node of v0.3.0 under `bench overload`, on loopback, where a write also pays for the peer's receive path:
+
+| Node | In the kernel | What cannot be shared | Greatest gain |
+|---|---|---|---|
+| Transit router, egress | 72% of a transit router, nearly all of it for each call and not each byte | About 2.5 µs a frame: TLS twice, copies, the lock | 3x or more, if many frames share each write |
+| Ingress | 63% | A device's own packets: two reads and one or two writes for a connect, about 22 of 54 µs | 2.4x with no work of its own |
+| `host` | 53% | The TCP connection to its server: connect, write, read, shutdown and close, about half | 2x with no work of its own |
+| `host` with a handshake | 25% | That, two P-256 multiplications and two Ed25519 checks, 23% more | about 2x |
+
+So the cost is the number of writes, and only links and hosts' connections have writes to share.
+
+## Changes
+
+| Change | Without | With |
+|---|---|---|
+| A hop with 1,500 changes of flow a second holds small frames for 1 ms (9ffeee9) | µs a connect at 5,000 a second: transit 72, egress 80, ingress 69 | 25, 37, 51. The median connect over eight such hops goes from 4 to 11 ms. A single stream never waits. |
+| A reader that finds a backlog yields before it writes (2cd0b7a) | A transit router with a sixth of a core and 32 links failed 42% of 2,500 connects a second | None failed, and 72 µs became 58 |
+| `crypto/ed25519` again (6f785cd) | 153 to 171 µs a login | About 210. The checks are 16% of a host's handshake. |
+
+One run each, on a busy VM. The second change came from a wrong guess: I expected the first to raise the capacity. But a saturated v0.3.0 already writes once for each read.
+What it lacks is one write for the reads of a whole round, when each read's frames scatter over a hundred links.
+
+## Result
+
+v0.3.0 against 8068797, alternately, three runs each, on a 32-core VM **whose host withheld about half of the processor time that it asked for.** The median, and the worst in parentheses.
+`bench forward --links 100 --duration 2s`, in thousands of frames a second:
+
+| | v0.3.0 | Now | |
+|---|---|---|---|
+| One core, 16 frames in flight for each link | 81 (69) | 206 (117) | 2.5x |
+| Its longest latency, ms | 356 (433) | 57 (58) | |
+| One core, 1 frame for each link | 60 (53) | 59 (47) | 1x, as nothing can be shared |
+| Eight cores, 16 frames | 228 (198) | 397 (274) | 1.9x of one core, **where the aim is 5x** |
+| Its longest latency, ms | 40 (59) | 25 (51) | |
+
+On quieter cores, one run each, the first row was 120 and 367. The eight cores were under half busy (8.6 µs a frame), so that figure is limited by the closed loop's 1,600 frames, the generator or the withheld time.
+It does not show the lock's limit. Forwarding still takes the router's lock for each frame.
+
+The searches of `bench overload` in those runs measured the withheld time: the nodes were under 70% busy at their "capacity". A `host` reached 2,114 (906) against 1,910 (1,701) connects a second, and no pair with handshakes finished.
+In an earlier pair on a quiet VM, with 16 cores for each side and `--peers 12`, the other nodes saturated those cores at about 17,000 connects a second. So only the node's CPU for a connect compares, from one run each:
+
+| µs, near 17,000 a second | v0.3.0 | Now | |
+|---|---|---|---|
+| Transit router | 54 | 32 | 1.7x |
+| Egress | 38 to 47, at 20,000 to 24,000 | 31 | 1.2 to 1.5x |
+| Ingress | 54 | 49 | 1.1x |
+| `host`, at 3,500 on other cores | 212; 247 | 199; 220 | 1.1x |
+
+**Only the transit router doubled.** An ingress that may use many cores costs more than before, about 160 against 100 µs at 1,400 connects a second, for [the runtime's wake-ups](runtime-removal.md).
+
+**Logins were not shown to keep their floor of 30,000.** Offered 32,000 on that starved VM, v0.3.0 served them in two runs of three, and the new code 27,100 (22,700). Scaling 48,000 by the CPU for a login predicts 37,000.
+If a quiet machine disagrees, revert 6f785cd.
+
+## Not built
+
+| Candidate | Why |
+|---|---|
+| One transit router on each route; fast statuses from the owner alone; a digest for audits | They change routing and protocols, and were not tried. A connect takes as many writes as before unless its hops are busy. |
+| A host sharded by identity | Not tried. |
+| A cache of verified tokens at a host | 13% of a handshake, but only for a host with several of one device's services |
+| Larger first stacks for the relay's goroutines | Stack growth is 6% of a host |
