@@ -16,7 +16,8 @@ The opposite fault was there too: it took replies to an operator's SSH from a co
 A route's metric is a hash of the interface's name, so several tunnels share the table and the rules, and a later process finds the routes of a dead one.
 A restart adopts those routes until a router answers. They have holes for the routers that a `host` on the same machine is connected to, which the saved services lack.
 
-State is compared with the kernel after each netlink or inotify notification, and then at intervals from 1 to 30 s. The poll of once a second cost 25 wake-ups a second.
+State is compared with the kernel after each netlink or inotify notification, and then at intervals from 1 s to 2 minutes.
+An idle tunnel woke 25 times a second, and the poll of once a second got the blame. Without it there were still 17 to 21: the TUN library has a poll of its own, which is now avoided.
 
 ## Replies to a covered subnet
 

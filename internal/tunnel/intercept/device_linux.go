@@ -32,15 +32,10 @@ type linuxDevice struct {
 }
 
 func createDevice(name string) (device, error) {
-	created, err := tun.CreateTUN(name, deviceMTU)
+	created, err := createUnmonitoredTUN(name)
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		// The device blocks unless its events are read.
-		for range created.Events() {
-		}
-	}()
 	opened := linuxDevice{Device: created, readBuffer: make([]byte, virtioHeaderSize+maxPacketSize)}
 	opened.descriptor, err = created.File().SyscallConn()
 	if err == nil && opened.HasOffload() {
@@ -55,6 +50,25 @@ func createDevice(name string) (device, error) {
 		return nil, err
 	}
 	return opened, nil
+}
+
+// createUnmonitoredTUN avoids tun.CreateTUN, which polls the device's state once a second.
+func createUnmonitoredTUN(name string) (tun.Device, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		unix.Close(descriptor)
+		return nil, err
+	}
+	created, _, err := tun.CreateUnmonitoredTUNFromFD(descriptor)
+	return created, err
 }
 
 func (d linuxDevice) ReadPacket() ([]byte, error) {

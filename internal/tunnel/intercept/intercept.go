@@ -31,10 +31,11 @@ const (
 	deviceMTU = 65000
 	// minReconcileInterval bounds the work that a burst of changes to the system causes.
 	minReconcileInterval = 100 * time.Millisecond
-	// After a change, the system is checked again at intervals that double from firstRecheckInterval, because
+	// After a change, the system is checked again at intervals that grow from firstRecheckInterval, because
 	// a service that is starting does not report when it is ready.
 	firstRecheckInterval = time.Second
-	maxRecheckInterval   = 30 * time.Second
+	maxRecheckInterval   = 2 * time.Minute
+	recheckGrowth        = 8
 )
 
 // DefaultRange is reserved for benchmarks by RFC 2544, so it occurs neither on the Internet nor on most LANs.
@@ -235,7 +236,7 @@ func (t *Tunnel) maintainSystem(ctx context.Context) {
 		case <-changes:
 			interval = firstRecheckInterval
 		case <-time.After(interval):
-			interval = min(2*interval, maxRecheckInterval)
+			interval = min(recheckGrowth*interval, maxRecheckInterval)
 		}
 	}
 }

@@ -84,7 +84,8 @@ func (s *linuxSystem) configureLink() error {
 	if index := slices.IndexFunc(localSubnets, s.options.Range.Overlaps); index >= 0 {
 		return fmt.Errorf("range=%s overlaps this machine's address=%s: choose another --range", s.options.Range, localSubnets[index])
 	}
-	return errors.Join(netlink.LinkSetTxQLen(link, deviceQueueLength), setLooseReversePathFilter(s.linkIndex), s.reconcileLink(false))
+	return errors.Join(netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, deviceQueueLength),
+		setLooseReversePathFilter(s.linkIndex), s.reconcileLink(false))
 }
 
 // setLooseReversePathFilter lets replies reach a socket that is bound to another interface's address.
