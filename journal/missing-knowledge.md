@@ -102,5 +102,5 @@ about commit 1efd299, and the others on 933fa22. Three failed. A seed's schedule
 | Seed | Checker | Cause | State |
 |---|---|---|---|
 | 49982 | knowledge | See "Asking another controller". | Fixed, with `TestHostThatRestartsJustAfterControllersCutIsFound`. |
-| 107829 | denial | A repeated bind was refused, and 3 ms later the egress passed an open to the existing terminator. The refusal is remembered under the service's name, and the terminator waits for its own recheck. | Open. Withdrawing it at once would trust a name where the recheck uses the service's ID. |
-| 108003 | recovery | A device dialed, with early data and a 40 s old offer, a retained listener that had gone. The ingress had not probed it, and passed the open. The dial had not ended 3 s later, although another listener was live. | Open. The likely cause is that the ingress cannot tell a new open from a resumed one once a device has resumed a stream to that listener. |
+| 107829 | denial | A repeated bind was refused, and 3 ms later the egress passed an open to the existing terminator. The refusal is remembered under the service's name, and the terminator waits for its own recheck. | Fixed: the refusal is also remembered under the binding, and checked at each open. `TestRefusedBindEndsExistingTerminator`. |
+| 108003 | recovery | A device dialed, with early data and a 40 s old offer, a retained listener that had gone. The ingress had not probed it, and passed the open. The dial had not ended 3 s later, although another listener was live. | An ingress took every open for a resumption once the device had resumed any stream to that listener. Toward a listener that may be dead, that now lasts 5 s. `TestDialAfterEarlierResumptionAvoidsDeadListener` fails without it; that this was the cause in the seed is inferred. |

@@ -192,9 +192,13 @@ func (p *Pool) screenReply(now clock.Instant, request *Call, reply *wirev1.Contr
 		p.Denials.Record(now, Access{Party: access.Party, Router: p.Self}, Denial{refusal.Index, true})
 	case apierror.Code(refusal.GetCode()) == apierror.PermissionDenied && (access.Service != 0 || access.ServiceName != ""):
 		p.Denials.Record(now, access, Denial{Index: refusal.Index})
+		if bind != nil {
+			// An existing terminator knows its service only by ID.
+			p.Denials.Record(now, Access{Party: access.Party, IsHost: true, Binding: ids.Binding(bind.Binding)}, Denial{Index: refusal.Index})
+		}
 	case refusal == nil && reply != nil:
 		ticket := reply.GetDial().GetTicket()
-		access.Router = p.Self
+		access.Router, access.Binding = p.Self, ids.Binding(bind.GetBinding())
 		access.Service = ids.Service(cmp.Or(ticket.GetServiceId(), reply.GetBind().GetServiceId()))
 		access.ServiceName = cmp.Or(access.ServiceName, ticket.GetServiceName())
 		index := max(reply.GetLogin().GetIndex(), reply.GetDial().GetIndex(), reply.GetBind().GetIndex())

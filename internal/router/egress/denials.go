@@ -9,7 +9,7 @@ import (
 
 func (t *terminator) describeHost() controllers.Access {
 	party := controllers.Party{Identity: ids.Identity(t.presence.HostId), KeyPrefix: token.KeyPrefix(t.presence.HostKey)}
-	return controllers.Access{Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId)}
+	return controllers.Access{Party: party, IsHost: true, Service: ids.Service(t.presence.ServiceId), Binding: t.own.binding}
 }
 
 func (a *access) describeClient() controllers.Access {

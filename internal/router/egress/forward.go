@@ -11,6 +11,10 @@ import (
 // HandleFrame passes a frame from an ingress to its listener.
 func (e *Egress) HandleFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, body []byte) {
 	bound := e.terminators.Get(header.Binding)
+	if bound != nil && header.Kind == protocol.KindOpen {
+		e.enforceHostDenial(now, bound)
+		bound = e.terminators.Get(header.Binding)
+	}
 	switch {
 	case bound == nil || header.Kind == protocol.KindOpen && !e.hasValidPass(bound, header):
 		e.replyNoListener(now, header)

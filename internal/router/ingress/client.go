@@ -50,8 +50,8 @@ type Client struct {
 	dials       map[dialKey]*dial
 	// waiterSize sums dialKey.computeWaiterSize over the waiters of dials.
 	waiterSize int
-	// resumedBindings holds the listeners that the device has named in a Resolve.
-	resumedBindings map[ids.Binding]struct{}
+	// resumedBindings holds when the device last named each listener in a Resolve.
+	resumedBindings map[ids.Binding]clock.Instant
 }
 
 // Attach adds a device's connection. checkRequest is called before each request to a controller that the device causes.

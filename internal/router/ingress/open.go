@@ -48,9 +48,9 @@ func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Res
 	binding := ids.Binding(request.Binding)
 	if binding != 0 {
 		if client.resumedBindings == nil || len(client.resumedBindings) >= maxBindingCount {
-			client.resumedBindings = map[ids.Binding]struct{}{}
+			client.resumedBindings = map[ids.Binding]clock.Instant{}
 		}
-		client.resumedBindings[binding] = struct{}{}
+		client.resumedBindings[binding] = now
 	}
 	client.session.minIndex = max(client.session.minIndex, request.MinIndex)
 	if !request.SkipCache && t.lacksOnlyConfirmation(client, t.tickets.byName[request.Service]) {
@@ -224,7 +224,10 @@ func (c *Client) takeWaitingOpen(channel uint64) *waitingOpen {
 func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *service, flags protocol.Flags, header *protocol.ChannelHeader, segment []byte) {
 	t.tickets.recordDial(now, granted)
 	target := t.findListener(granted, header.Binding)
-	_, isResumed := client.resumedBindings[header.Binding]
+	resolvedAt, isResumed := client.resumedBindings[header.Binding]
+	// A new dial looks like a resumption. If the listener may be dead, only a recent Resolve excuses the open.
+	mayBeDead := target != nil && (target.isRetained || target.monitor.state != listenerReachable || target.routes.isSuspect)
+	isResumed = isResumed && (!mayBeDead || now.Sub(resolvedAt) < sweepInterval)
 	var refusal *apiv1.Error
 	switch {
 	case t.pool.IsBlocked(client.identity):

@@ -6,7 +6,9 @@ import (
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // leaveOnly crashes the other controllers, and starts survivor if it is down.
@@ -227,5 +229,40 @@ func TestDenialIsKnownBesideWideRevocation(t *testing.T) {
 			s.leaveOnly(stale)
 			s.expectRefusal(nil)
 		})
+	}
+}
+
+// The egress hears no notice of the revocation, and the host does not act on the refusal of its repeated bind.
+func TestRefusedBindEndsExistingTerminator(t *testing.T) {
+	s := newScript(t, func(s *script) { s.host = s.addDevice("beta", 3) })
+	s.expectSiteRequest(time.Second)
+	hasRefused := false
+	for _, c := range s.controllers {
+		c.filter = func(conn *connection, sent frame) {
+			message := new(wirev1.ControllerMessage)
+			check(message.UnmarshalVT(sent.payload))
+			if message.GetStatus() != nil {
+				message.GetStatus().Changes = nil
+			} else if hasRefused || message.GetRevoke() != nil || message.GetTickets() != nil {
+				return
+			}
+			sent.payload = encode(message)
+			conn.queue(sent)
+		}
+	}
+	s.findRouter(3).filter = func(conn *connection, sent frame) {
+		message := new(wirev1.EdgeMessage)
+		if conn.peer.owner == s.host.process && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && message.GetError() != nil {
+			hasRefused = true
+		} else {
+			conn.queue(sent)
+		}
+	}
+	s.runFor(2 * time.Minute)
+	s.commit(newDeletion(apiv1.Kind_KIND_POLICY, permission{apiv1.Action_ACTION_BIND, s.host, "beta"}.String()))
+	s.waitUntil("a repeated bind is refused", protocol.KeySetRefreshInterval, func() bool { return hasRefused })
+	refused := s.client.dial("beta", requestPattern)
+	if s.runFor(time.Second); len(refused.hosts) > 0 {
+		t.Error("the open reached a host whose bind the egress has seen refused")
 	}
 }

@@ -408,3 +408,21 @@ func TestDialLeavesDeadListenerForOneThatItsOfferLacks(t *testing.T) {
 	started := f.client.dial("beta", requestPattern)
 	f.waitUntil("the dial ends", 300*time.Millisecond, func() bool { return errors.Is(started.dialError, apierror.OutcomeUnknown) })
 }
+
+// An ingress cannot tell a new dial from a resumption, which may go to a listener of any rank.
+func TestDialAfterEarlierResumptionAvoidsDeadListener(t *testing.T) {
+	var other *device
+	f := newFireScript(t, func(s *script) { s.client, other = s.addDevice("", 1), s.addDevice("", 1) })
+	opened := f.openStream(idlePattern)
+	f.findRouter(1).crash(stateExited)
+	f.findRouter(1).restart()
+	f.expectDelivery(opened.client, 2*time.Second)
+	f.runFor(time.Minute)
+	f.request(f.client, time.Second)
+	f.runFor(time.Second)
+	f.burnDataCenter()
+	f.request(other, time.Second)
+	if _, repeatCount := f.request(f.client, remoteRequestTime); repeatCount != 0 {
+		t.Errorf("repeat_count=%d, expected 0", repeatCount)
+	}
+}
