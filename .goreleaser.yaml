@@ -20,7 +20,7 @@ builds:
 archives:
   - formats: [tar.gz]
     format_overrides: [{goos: windows, formats: [zip]}]
-    files: [LICENSE, docs/*.md, deploy/systemd/*, deploy/prometheus/alerts.yaml, deploy/grafana/*]
+    files: [LICENSE, CHANGELOG.md, docs/*.md, docs/internals/*.md, deploy/systemd/*, deploy/prometheus/alerts.yaml, deploy/grafana/*]
 
 nfpms:
   - formats: [deb, rpm]
@@ -34,6 +34,7 @@ nfpms:
       - {src: deploy/systemd/*, dst: /usr/lib/systemd/system/}
       - {dst: /etc/holdfast, type: dir}
       - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
+      - {src: docs/internals/*.md, dst: /usr/share/doc/holdfast/internals/}
       - {src: deploy/prometheus/alerts.yaml, dst: /usr/share/holdfast/alerts.yaml}
       - {src: deploy/grafana/holdfast.json, dst: /usr/share/holdfast/dashboard.json}
       - {src: LICENSE, dst: /usr/share/doc/holdfast/copyright}
@@ -55,4 +56,4 @@ changelog:
 
 # The packages need no Git tag. A test keeps this equal to Number in internal/version.
 snapshot:
-  version_template: 0.3.0
+  version_template: 0.4.0
