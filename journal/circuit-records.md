@@ -12,6 +12,8 @@ size, so that is 100 live bytes. A revocation must find its circuits within 2 s.
 | `map[sequence]record` | about 100, estimated from the map's load factor | Never shrinks, and a scan reads empty slots. Not built. |
 | Dense 64-byte records in 4 KiB chunks, with a linear-probing index | under 100, asserted by `TestLiveBytesPerCircuit` | Chosen. No pointers, shrinks, and scans sequentially. |
 
+Go's map has since replaced that index: see [connect-path-size.md](connect-path-size.md#the-circuit-index).
+
 Each ingress has its own table and mutex. Its requests run in order anyway, so only a sweep contends for it.
 
 ## Finding revoked circuits

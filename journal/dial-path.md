@@ -55,7 +55,7 @@ each change touches, in µs per dial, from one profile before and one after on a
 | Reading 32 KiB from the socket beneath TLS: `read` and `write` | 6.2 | 4.6 | 411,000 and 521,000/s |
 | A flat session table under a sequence lock, instead of 256 locked maps | 0.80 | 0.36 | |
 | One reading of the boot clock for the dials of one socket read | 0.54 | 0.19 | |
-| Limits cached by version instead of looked up by name | 0.28 | 0.01 | |
+| Limits cached by version instead of looked up by name | 0.28 | 0.01 | [Since removed](connect-path-size.md) |
 
 A search gave 411,000/s after the first seven rows, and 521,000/s after all. The last four rows compare different rates, so the ones for
 system calls and the clock include the effect of larger batches.

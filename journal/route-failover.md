@@ -75,6 +75,7 @@ Rounding chunks up in steps of four let one identity hold 61% of the budget. The
 A hosting router's start to its first reply took 383 (566) ms, where v0.2.0 had 190. In the simulation the median was 122 ms, and a tenth of the restarts took 300 to 497.
 While the egress was down, the ingress hinted against its last link, and the controller answered with two routes to the other egress. The route came back only with the news of the new links,
 in the next status of a large cluster. A controller now ignores link hints that would leave an egress with no route, and the slowest of 60 restarts takes 147 ms.
+Link hints have [since been removed](connect-path-size.md).
 
 The price is that an ingress may have one working route, and not two, for the 5 s in which a dead egress stays listed. An early round of statuses for each new link would avoid that, and costs every router a message.
 
