@@ -55,6 +55,13 @@ In an earlier pair on a quiet VM, with 16 cores for each side and `--peers 12`, 
 **Logins were not shown to keep their floor of 30,000.** Offered 32,000 on that starved VM, v0.3.0 served them in two runs of three, and the new code 27,100 (22,700). Scaling 48,000 by the CPU for a login predicts 37,000.
 If a quiet machine disagrees, revert 6f785cd.
 
+## A host with 320,000 streams
+
+`BenchmarkBusyHost` on eight shared cores, one run: 276 MB of heap, and at 2,400 connects a second with a forced collection a longest hold of 4.6 ms, a slowest echo of 44 ms and a slowest connect of 56 ms.
+The phase of 20,000 a second had not ended when the run was stopped at 130 s, so the gain over one core (997 a second, with 20,000 streams) is unknown.
+
+The benchmark first ran without `AfterInput`, and so without turns. It then served 414 of 20,000 a second, and on one core held its lock for 2.4 s: nothing but the turns bounds the handshakes' goroutines.
+
 ## Not built
 
 | Candidate | Why |

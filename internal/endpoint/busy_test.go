@@ -169,7 +169,7 @@ func newBusyHost(b *testing.B, callerCount int) *busyHost {
 	// The callers are outside the heap, where they would make collections rarer.
 	memory := must(unix.Mmap(-1, 0, callerCount*int(unsafe.Sizeof(busyCaller{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
 	h.callers = unsafe.Slice((*busyCaller)(unsafe.Pointer(&memory[0])), callerCount)
-	host := h.newEndpoint(hostCredentials, Config{Timers: h.driver.Timers(), Offload: h.driver.Offload})
+	host := h.newEndpoint(hostCredentials, Config{Timers: h.driver.Timers(), Offload: h.driver.Offload, AfterInput: h.driver.AfterInput})
 	h.logIn(host)
 	h.queue = NewAcceptQueue(h.driver, false)
 	h.listener = must(host.Listen(ListenerConfig{Service: testService, Output: h, Accept: h.queue.Offer}))
