@@ -29,7 +29,7 @@ Each row below is one run with seed 31 on a busy machine, of builds that differ 
 | On the LAN, which here is none | 559; 724 | 765 | 50.1; 0.54; 0.62 |
 | Anywhere | 389; 611 | 1,014 | 53.0; 0.59; 0.73 |
 
-[The herd](displaced-devices.md) gains the most: the handshakes move to before the fault.
+In [a herd](displaced-devices.md#with-a-standby) the handshakes move to before the fault, but nothing then paces the arrivals.
 
 ## Choice
 
