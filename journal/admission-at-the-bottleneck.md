@@ -73,3 +73,33 @@ Without the pacers, a flood of opens saturates a host's processor where it used 
 
 A source that sends less than once in 1.5 s never hears of a level's end, and waits for it to expire. With more such sources than the node serves in a second, a few percent of the dials are held for up to 3 s after the load falls.
 Each of them also costs one refusal in 1.5 s, so in the model of `internal/overload` the goodput at 10x is 79% with 2.6 sources for each connect a second, and 56% with 4.4.
+
+## Results
+
+All are of d07be29, once each, with `holdfast-sim bench overload` and seeds and populations that nothing was tuned on. The first five rows ran on a 32-core AMD EPYC VM, two or three at a time, and the last on six cores.
+The first five took the base rate from `--rate` without a search. Their goodput shows that the capacity was higher, so their true factors are lower than the nominal ones by as much.
+
+| Node | Base rate | Load, and its length | Goodput a second | Echo p99 in ms (idle) | Normal after, in s | Peak RSS in MiB |
+|---|---|---|---|---|---|---|
+| Host, 500 identities | 3,400 | 2x; 10x, 60 s | 151%; 149% | 52; 61 (6) | 0.5; 1.0 | 159 |
+| Host, `--handshakes` | 1,000 | 2x; 10x, 15 s | 137%; 135% | 80; **204** (3) | 0.75; 1.0 | 111 |
+| Ingress, `--competitors 3`, 400 identities | 2,300 | 2x; 10x, 60 s | 131%; 147% | 106; 107 (8) | 0.5; 0.75 | 65 |
+| Ingress, a whole core | 9,000 | 2x, 15 s | 176% | **528** (2) | 0.75 | 116 |
+| Controller, `bench login --cpus 1 --scale 0.1` | 5,000, of which it served 4,908 | 10x, 60 s | 106% | | 0.7 | |
+| Ingress, `--competitors 5`, 300 identities | 1,933, searched | 2x; 5x, 15 s | 95%; 81% | **199; 253** | 1.0; 1.0 | 50 |
+
+No stream was lost. The p99 of a refusal was 0.75 to 1.4 s. At its base rate the first host failed 27 of about 204,000 connects, which I did not trace, and nor did I trace the echoes in bold.
+
+An ingress with a sixteenth of a core and 700 identities, at a46db93, served 79% and 44% of 274 a second, with echoes of 1.9 and 4.7 s, and was normal after 1.0 and 4.25 s.
+A real transit router takes 8 µs for a connect, so six cores could not overload one. Transit routers and egresses are shown only in the simulation.
+
+Beside each of nine floods (`bench isolation --duration 6s`), none of 1,320 operations of other identities failed. Their echoes' p99 rose up to 5.4 times, to at most 32 ms, and their connects' up to 7.6 times, to at most 76 ms.
+
+## Size
+
+The connect path is the code of devices, routers, their transport and the controller's gateway, without tests. At bd0df5d it had 31,560 lines, 167 named durations, 18 limiters and queues,
+3 uses of the detector, 20 backoffs, and 28 places that asked whether the process was late.
+
+This design added about 720 lines more than it removed, although it was meant to shrink the path. It removed the gate, the worker pool, two pacers, the router's rate limiter and its bound on waiting requests,
+the notice of a held open, the controller's counts by identity, its second timeout and its own probe. Seven places now ask about lateness. But telling peers, and obeying, is new at four kinds of node. The controller keeps its
+classes and workers, because the data plane's turns would have put its rates at risk.
