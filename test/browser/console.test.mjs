@@ -1,4 +1,4 @@
-// Drives the console in Chromium. docs/console.md says how to run it. Each test starts from the state that the last one left.
+// Drives the console in Chromium. docs/internals/testing.md says how to run it. Each test starts from the state that the last one left.
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";

@@ -1,4 +1,4 @@
-// Drives the console as a helpdesk whose role comes from an OIDC provider, with lists that exceed a page. docs/console.md says how to run it.
+// Drives the console as a helpdesk whose role comes from an OIDC provider, with lists that exceed a page. docs/internals/testing.md says how to run it.
 import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
