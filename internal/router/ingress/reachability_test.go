@@ -1,0 +1,34 @@
+package ingress
+
+import (
+	"testing"
+	"time"
+
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+)
+
+func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		isEgressHeard bool
+		expected      reachability
+	}{
+		"no egress answers":                     {false, listenerCutOff},
+		"an egress answers, so a probe is owed": {true, listenerReachable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			lost := f.ingress.storeListener(f.now, &service{id: 1}, &wirev1.TicketListener{Binding: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
+			f.runFor(time.Second)
+			lost.circuitCount = 1
+			f.ingress.probeCredit = probeCredit{debt: 2 * probeBurst, updatedAt: f.now}
+			if testCase.isEgressHeard {
+				lost.routes.routes[0].receivedAt = f.now
+			}
+			f.ingress.setRetained(f.now, lost, true)
+			f.runFor(200 * time.Millisecond)
+			if isCutOff := lost.monitor.state >= listenerCutOff; isCutOff != (testCase.expected == listenerCutOff) {
+				t.Errorf("state=%d, expected %d", lost.monitor.state, testCase.expected)
+			}
+		})
+	}
+}
