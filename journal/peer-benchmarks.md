@@ -33,3 +33,5 @@ Two idle 8-core virtual machines, `--duration 3s`, seeds 1 to 3, the systems alt
 
 Lookups miss the floor of twice etcd's at this size. The controller's background load is the same on 3 cores as on 8, which may explain it; no profile was taken.
 Bulk writes are 9.4 times etcd's single writes, and level with its own batches.
+
+The comparison's table is from 12f151f. OpenZiti was read at its commit 7df383d29, and not built.
