@@ -53,21 +53,28 @@ type rack struct {
 var roleCosts = map[scenario.Role]float64{scenario.Access: 0.29, scenario.Hosting: 0.16, scenario.Transit: 0.55}
 
 // connectCPUSeconds is the processor time of one connect in a rack of each role,
-// devices and hosts included, as measured at full scale (journal/full-scale.md).
-var connectCPUSeconds = map[scenario.Role]float64{scenario.Access: 0.0035, scenario.Hosting: 0.0015, scenario.Transit: 0.001}
+// with its devices or hosts and a virtual machine's network, as measured at full scale (journal/full-scale.md).
+var connectCPUSeconds = map[scenario.Role]float64{scenario.Access: 0.0055, scenario.Hosting: 0.0025, scenario.Transit: 0.0037}
 
 // heartbeatShare is the part of a role's cost that depends on its links and not on its traffic.
 const heartbeatShare = 0.25
 
 // assignCosts sets each rack's expected fraction of the whole run's cost.
 func assignCosts(racks []*rack) {
-	roleLinks := map[scenario.Role]float64{}
+	roleLinks, transitCount := map[scenario.Role]float64{}, 0.0
 	for _, rack := range racks {
 		roleLinks[rack.role] += rack.linkCount
+		if rack.role == scenario.Transit {
+			transitCount++
+		}
 	}
 	for _, rack := range racks {
 		linkShare := rack.linkCount / max(1, roleLinks[rack.role])
 		rack.cost = roleCosts[rack.role] * ((1-heartbeatShare)*rack.load + heartbeatShare*linkShare)
+		if rack.role == scenario.Transit {
+			// Second routes and repairs reach every region, and a machine's packets bound a transit router before its CPU does.
+			rack.cost = roleCosts[rack.role] / transitCount
+		}
 	}
 }
 

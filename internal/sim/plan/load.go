@@ -53,7 +53,12 @@ func (p *Plan) EstimateLoads(isDown func(NodeID) bool) []float64 {
 	}
 	for _, router := range p.Routers {
 		// Each of a connect's two edge routers accounts for half of its transit load.
-		spreadOverNearest(loads[router]/2, p.Nodes[router].Region, p.ListPossibleUplinks(router))
+		// Half of that is the second route's, which may take any uplink.
+		uplinks := slices.DeleteFunc(slices.Clone(p.ListPossibleUplinks(router)), isDown)
+		spreadOverNearest(loads[router]/4, p.Nodes[router].Region, uplinks)
+		for _, uplink := range uplinks {
+			loads[uplink] += loads[router] / 4 / float64(len(uplinks))
+		}
 	}
 	return loads
 }
