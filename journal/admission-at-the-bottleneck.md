@@ -67,6 +67,9 @@ Over 100% is possible because the capacity counts two copies of each open, and b
   return: the model's goodput in the first 5 s at 10x fell from 92% to 84%, and its test now asks for 80% instead of 85%. Letting the level rise three or four times in a step, or catch up while the backlog grows, brought the failures back.
 - **A late open gave no sample of the round trip** for a while, by mistake. Its stream then probed through the same queue, and the routers' goodput in the simulation fell from about 100% to 56 to 81%.
 
+- **Goroutines that wait for a lock are invisible to a round.** On six cores a host kept admitting streams while 8,462 goroutines waited for its lock. A turn now queues behind one group of them, which left 176.
+  `BenchmarkBusyHost` at 20,000 opens a second then served 3,327 a second instead of 517, once each and on different cores. Its callers ignore the level, so its echoes still took 7 s at the median.
+
 ## What it costs
 
 Without the pacers, a flood of opens saturates a host's processor where it used to be held to 2,000 a second. Nobody else fails, but their p99 rises about four times, and it used to rise about twice.

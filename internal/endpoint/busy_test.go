@@ -303,7 +303,11 @@ func (h *busyHost) SendRouted(_ ids.Router, _ protocol.Flow, _ protocol.Flags, e
 	default:
 		return
 	}
-	h.answers <- answer
+	// Like a full send queue, it drops. It holds the lock, for which the receiver may wait.
+	select {
+	case h.answers <- answer:
+	default:
+	}
 }
 
 func (h *busyHost) RequestPath(ids.Router, *wirev1.PathRequest) {}

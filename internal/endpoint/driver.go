@@ -34,6 +34,8 @@ type Driver struct {
 	isClosed      bool
 	// callerLocks grows to at most callerLockCount entries.
 	callerLocks []*callerLock
+	// turnCount counts the calls of AfterInput.
+	turnCount uint
 	// recordHold, which a benchmark sets, gets the duration of each hold of the lock.
 	recordHold func(time.Duration)
 }

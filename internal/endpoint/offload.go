@@ -1,6 +1,8 @@
 package endpoint
 
 import (
+	"sync"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/overload"
 )
@@ -15,5 +17,17 @@ func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
 	}()
 }
 
-// AfterInput implements overload.AfterInput.
-func (d *Driver) AfterInput(run func(now clock.Instant)) { d.Offload(overload.AwaitInput, run) }
+// AfterInput implements overload.AfterInput. Goroutines that wait for the lock are a backlog that the run queue
+// does not show, so it also queues behind one group of callers, and behind another each time.
+func (d *Driver) AfterInput(run func(now clock.Instant)) {
+	var lock sync.Locker = d
+	if d.turnCount++; len(d.callerLocks) > 0 {
+		lock = d.callerLocks[d.turnCount%uint(len(d.callerLocks))]
+	}
+	go func() {
+		overload.AwaitInput()
+		lock.Lock()
+		defer lock.Unlock()
+		run(d.now)
+	}()
+}
