@@ -2,6 +2,7 @@ package sdk_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -42,7 +43,7 @@ func (c *cluster) expectStream(conn *sdk.Conn, expected []byte) (longestGap time
 		if !bytes.HasPrefix(expected[offset:], buffer[:size]) {
 			c.Fatalf("wrong data at offset=%d", offset)
 		}
-		if offset += size; err == io.EOF && offset == len(expected) {
+		if offset += size; errors.Is(err, io.EOF) && offset == len(expected) {
 			return longestGap
 		} else if err != nil {
 			c.Fatalf("received %d of %d bytes, error=%v", offset, len(expected), err)
