@@ -106,3 +106,23 @@ The connect path is the code of devices, routers, their transport and the contro
 This design added about 720 lines more than it removed, although it was meant to shrink the path. It removed the gate, the worker pool, two pacers, the router's rate limiter and its bound on waiting requests,
 the notice of a held open, the controller's counts by identity, its second timeout and its own probe. Seven places now ask about lateness. But telling peers, and obeying, is new at four kinds of node. The controller keeps its
 classes and workers, because the data plane's turns would have put its rates at risk.
+
+## A queue in the line
+
+The first data center fire at full scale stayed at 0.1% of its connects. The transit machines ran out of packets, so the queue was between the routers, and no node had a level. Probes overtake data, so every listener looked
+alive, and two million dials repeated their opens for 10 s each. The simulation shows the same with a bound on the transit routers' frames, at twice that bound: 15% goodput, a tenth of the dials with an unknown outcome, and no recovery.
+
+Only the ends see such a queue, so the ingress keeps a score of late opens. A real ingress opens five circuits a second, to different listeners, so one score covers all its opens and another each listener.
+A late open counts only if its identity, and for the first score its host, is not among the last few. One device or host can therefore not hold back the others.
+
+| Variant, three to six seeds | Answered within 2 s | Normal 5 s after the load |
+|---|---|---|
+| Late is 500 ms beyond the usual time | 33 to 48% | all |
+| **300 ms** | 52 to 70% | all |
+| The score makes at most one step in 50, 100 or 200 ms | 39 to 44%; 36 to 43%; 25 to 28% | all but one at 200 ms |
+| A refused dial tries once more after 0.75 s | 23 to 45% | none |
+
+The score still oscillates, and streams' probes take the line while the queue is long. The "usual time" is the listener's fastest answer, because a host behind a slow line would otherwise be throttled for ever.
+This was not run at full scale, and the simulation has one listener, so it tests only the listener's score.
+
+A burst of 3,000 devices made an ingress declare its own links down. Timers overtook a pass over the input that took a second, so their lateness showed nothing. The duration of that pass now counts as lateness too, and the grace covers listeners and routes.

@@ -16,6 +16,8 @@ const (
 	Lifetime = 1500 * time.Millisecond
 	// SourceTimeout is how long a dial waits for a level before it fails with OVERLOADED.
 	SourceTimeout = 750 * time.Millisecond
+	// FinalRetryDelay is the RetryAfter of a refusal that ends a dial at once.
+	FinalRetryDelay = 2 * time.Second
 	// BurstDuration is the unused time that a source may make up for at once.
 	BurstDuration = 100 * time.Millisecond
 	// MaxDelay bounds how long a peer's Load postpones a repeated request.

@@ -178,6 +178,14 @@ func (s *Scheduler) TakeNotice(now clock.Instant, open *protocol.Header) *wirev1
 	return load
 }
 
+// MeasureRound returns for how long the present pass over the input has lasted, or 0. Timers can overtake that input.
+func (s *Scheduler) MeasureRound(now clock.Instant) time.Duration {
+	if s.config.AfterInput == nil || s.startedCount < s.turnLength {
+		return 0
+	}
+	return now.Sub(s.turnEndedAt)
+}
+
 // TakeMaxDelay returns the longest wait of a task since the last call.
 func (s *Scheduler) TakeMaxDelay(now clock.Instant) time.Duration {
 	delay := max(s.maxDelay, s.queue.Delay(now))

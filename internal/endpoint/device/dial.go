@@ -271,6 +271,9 @@ func (d *dial) handleFailure(now clock.Instant, err error) {
 	case d.cancelCause != nil || m.isClosed:
 		d.finish(nil, err)
 		return
+	case isFinalRefusal(err):
+		d.finish(nil, err)
+		return
 	case d.isShed(now, channel.remote.binding, err):
 		d.postpone(now, now)
 		return

@@ -120,6 +120,12 @@ func (d *dial) admit(now clock.Instant, preferred *offeredListener) *offeredList
 	return nil
 }
 
+// isFinalRefusal reports whether repeating a dial would defeat the refusal err.
+func isFinalRefusal(err error) bool {
+	coded, isCoded := errors.AsType[*apierror.Error](err)
+	return isCoded && coded.Code == apierror.Overloaded && coded.RetryAfter >= overload.FinalRetryDelay
+}
+
 // isShed reports whether err, with which the open to binding failed, follows from a level.
 func (d *dial) isShed(now clock.Instant, binding ids.Binding, err error) bool {
 	ingress := d.target.machine.selection.ingress

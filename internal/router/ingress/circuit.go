@@ -31,6 +31,8 @@ type circuit struct {
 	isClosed    bool
 	// isAwaited says that the device has sent an open or a repair, and has got nothing since.
 	isAwaited bool
+	// isAnsweredInTime says that the open was not late. isResumption says that the device has just asked for this listener.
+	isAnsweredInTime, isResumption bool
 	// nextSteerAt is when the stream may be told to leave a slow route, or 0 if it has used none.
 	nextSteerAt clock.Instant
 	// reportedEpoch is the last epoch in whose digest the circuit was counted.
@@ -98,6 +100,9 @@ func (t *Ingress) removeCircuit(now clock.Instant, removed *circuit, reason *api
 func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol.Flags, channel *protocol.ChannelHeader, segment []byte) {
 	target := source.listener
 	entry := target.routes
+	if isCopy := channel.IsRepeat || flags&protocol.FlagRepair != 0; isCopy && (source.isRouted || !source.isResumption) && t.drawThrottled(now, target) {
+		return
+	}
 	source.sentBytes += uint64(len(segment))
 	kind := protocol.KindSegment
 	if channel.IsOpen {
@@ -138,6 +143,9 @@ func (t *Ingress) sendForward(now clock.Instant, source *circuit, flags protocol
 	}
 	isFreeOpen := channel.IsOpen && channel.Route == protocol.RouteBoth
 	takesBoth := isFreeOpen && len(segment) <= protocol.MaxDuplicatedOpenSize
+	if takesBoth && t.computeExcess(now, target) > 0 {
+		index, takesBoth = entry.selectRoute(now, t.Random.IntN(2)), false
+	}
 	if isFreeOpen && !channel.IsRepeat {
 		// The circuit stays on the route that answers first.
 		onlyIndex := entry.findOnlyOpenRoute(now)
@@ -228,6 +236,9 @@ func (t *Ingress) deliverSegment(now clock.Instant, target *listener, flags prot
 	if !target.hasEgress(path) {
 		// The owner judges the egress of the reported path, which another router must not choose.
 		path = found.path
+	}
+	if !found.isRouted {
+		t.recordOpenAnswer(now, found)
 	}
 	if !found.isRouted || found.path != path {
 		t.switchPath(now, found, path)

@@ -45,6 +45,7 @@ type Stats struct {
 // Ingress is the ingress side of one start of a router.
 type Ingress struct {
 	*machine.Environment
+	congestion    congestion
 	pool          *controllers.Pool
 	links         *link.Table
 	isCacheOff    bool

@@ -3,6 +3,7 @@ package ingress
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -42,7 +43,10 @@ type listener struct {
 	learnedPath  protocol.Path
 	learnedUntil clock.Instant
 	// load is nil unless the host or a router on the way is overloaded.
-	load *listenerLoad
+	load       *listenerLoad
+	congestion congestionScore
+	// minAnswerTime is the shortest time from an open to its first answer, or 0.
+	minAnswerTime time.Duration
 	// closes is nil unless the listener has a Closed to acknowledge.
 	closes *closeQueue
 }

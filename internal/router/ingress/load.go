@@ -57,6 +57,11 @@ func (t *Ingress) drawLoadedRoute(now clock.Instant, target *listener) int {
 	return 1
 }
 
+// hasLevel reports whether the host, or a router on the way, says itself what it admits.
+func (l *listener) hasLevel(now clock.Instant) bool {
+	return l.load != nil && (l.load.host.IsActive(now) || l.load.routes[0].IsActive(now) || l.load.routes[1].IsActive(now))
+}
+
 func (l *listener) hasTwoUsableRoutes(now clock.Instant) bool {
 	return l.routes.routes[0].isUsable(now) && l.routes.routes[1].isUsable(now)
 }

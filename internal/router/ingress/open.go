@@ -225,9 +225,10 @@ func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *servic
 	t.tickets.recordDial(now, granted)
 	target := t.findListener(granted, header.Binding)
 	resolvedAt, isResumed := client.resumedBindings[header.Binding]
+	isResumption := isResumed && now.Sub(resolvedAt) < sweepInterval
 	// A new dial looks like a resumption. If the listener may be dead, only a recent Resolve excuses the open.
 	mayBeDead := target != nil && (target.isRetained || target.monitor.state != listenerReachable || target.routes.isSuspect)
-	isResumed = isResumed && (!mayBeDead || now.Sub(resolvedAt) < sweepInterval)
+	isResumed = isResumed && (!mayBeDead || isResumption)
 	var refusal *apiv1.Error
 	switch {
 	case t.pool.IsBlocked(client.identity):
@@ -242,6 +243,8 @@ func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *servic
 		return
 	case !isResumed && (target.weight == 0 || t.rankListener(target) > t.findBestRank(granted)):
 		refusal = newError(apierror.Rejected, "service %q has a better listener than binding=%x", granted.name, header.Binding)
+	case !isResumption && t.drawThrottled(now, target):
+		refusal = t.newCongestionRefusal(target)
 	default:
 		refusal = t.refuseUninformedOpen(now, client, target, header.Channel)
 	}
@@ -249,5 +252,8 @@ func (t *Ingress) openCircuit(now clock.Instant, client *Client, granted *servic
 		client.SendClose(header.Channel, refusal, true)
 		return
 	}
-	t.sendForward(now, t.addCircuit(now, client, target, header.Channel), flags, header, segment)
+	opened := t.addCircuit(now, client, target, header.Channel)
+	opened.isResumption = isResumption
+	t.watchOpen(opened)
+	t.sendForward(now, opened, flags, header, segment)
 }

@@ -138,6 +138,11 @@ func (t *Ingress) checkListener(now clock.Instant, target *listener) {
 		t.probeListener(now, target)
 		return
 	}
+	// The answer may wait in this router's own input.
+	if graceEnd := monitor.firstProbeAt.Add(t.Timers.Lateness.Grace(now)); now < graceEnd {
+		t.Timers.Schedule(&monitor.timer, min(graceEnd, now.Add(maxProbeInterval/8)))
+		return
+	}
 	if monitor.state == listenerReachable && t.links.MarkSilentLinks(now) {
 		t.suspectEgresses(now, monitor.firstProbeAt)
 	}

@@ -104,7 +104,7 @@ func (t *Ingress) checkRouteTimeouts(now clock.Instant, entry *routeEntry) {
 			t.Timers.ScheduleBy(&entry.timer, sentAt.Add(probed.roundTrip+routeProbeTimeout))
 		default:
 			probed.probe = routeProbe{}
-			if probed.receivedAt < sentAt && entry.routes[1-index].receivedAt >= sentAt && probed.isUsable(now) {
+			if t.Timers.Lateness.Grace(now) < routeProbeTimeout && probed.receivedAt < sentAt && entry.routes[1-index].receivedAt >= sentAt && probed.isUsable(now) {
 				t.avoidRouters(now, probed.path)
 				t.failRoute(now, entry, index)
 			}

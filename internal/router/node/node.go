@@ -101,6 +101,7 @@ func New(now clock.Instant, options Options) *Node {
 
 // Advance runs the timers that are due, and delivers the frames that the router sent to itself.
 func (n *Node) Advance(now clock.Instant) {
+	n.Timers.Lateness.Record(now, max(n.Scheduler.MeasureRound(now), n.Handshakes.MeasureRound(now)))
 	for {
 		n.Links.DeliverLocalFrames(now)
 		if n.Timers.Deadline() > now {

@@ -182,6 +182,9 @@ func (c *connection) flushBackground() {
 func (c *connection) transmit(sent frame) {
 	w, receiver := c.owner.world, c.peer
 	sent.arrivesAt = w.now.Add(w.findLatency(c.owner, receiver.owner) + w.drawDuration(0, 200*time.Microsecond))
+	if receiver.owner.router != nil {
+		sent.arrivesAt = sent.arrivesAt.Add(c.owner.line.reserve(w.now, sent.flags))
+	}
 	queue := &receiver.urgent
 	if sent.flags&protocol.FlagUrgent == 0 {
 		queue = &receiver.data

@@ -39,6 +39,7 @@ type process struct {
 	accept      func(now clock.Instant, conn *connection)
 	wakeTimer   clock.Timer
 	cpu         processor
+	line        line
 	connections []*connection
 	// filter, if set, replaces the sending of each frame.
 	filter func(conn *connection, sent frame)

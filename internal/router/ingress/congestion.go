@@ -1,0 +1,137 @@
+package ingress
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+)
+
+const (
+	// lateOpenMargin is the time beyond the round trip after which an open is late.
+	lateOpenMargin = 300 * time.Millisecond
+	// A score rises by one for each late open, and keeps answeredScoreShare of itself for each that is answered in time.
+	// So it passes congestedScore only while most opens are late. At maxScore one open in 16 is sent.
+	answeredScoreShare = 0.75
+	congestedScore     = 4
+	maxScore           = congestedScore + 15
+	// maxHostDelay bounds what a host's own line may add to the round trip of its routes.
+	maxHostDelay = time.Second
+	// scoreHalfLife lets a score end where no open follows.
+	scoreHalfLife = 10 * time.Second
+)
+
+// congestionScore finds a queue that no node measures, such as that of a line, from the opens that pass through it.
+type congestionScore struct {
+	score     float64
+	updatedAt clock.Instant
+	// lateIdentities holds the dialers of the last late opens. They do not count again, so that a few cannot hold back the others.
+	lateIdentities [3]ids.Identity
+}
+
+func (s *congestionScore) computeScore(now clock.Instant) float64 {
+	if s.score == 0 {
+		return 0
+	}
+	return s.score * math.Exp2(-now.Sub(s.updatedAt).Seconds()/scoreHalfLife.Seconds())
+}
+
+func (s *congestionScore) recordAnswer(now clock.Instant) {
+	if s.score, s.updatedAt = s.computeScore(now)*answeredScoreShare, now; s.score < 0.1 {
+		s.score = 0
+	}
+}
+
+func (s *congestionScore) recordLateOpen(now clock.Instant, dialer ids.Identity) {
+	if rotateIn(s.lateIdentities[:], dialer) {
+		s.score, s.updatedAt = min(s.computeScore(now)+1, maxScore), now
+	}
+}
+
+// rotateIn replaces the oldest of recent with value, and reports whether value is new.
+func rotateIn(recent []ids.Identity, value ids.Identity) (isNew bool) {
+	if slices.Contains(recent, value) {
+		return false
+	}
+	copy(recent, recent[1:])
+	recent[len(recent)-1] = value
+	return true
+}
+
+// congestion covers all opens of an ingress, because most listeners are dialed too seldom for a score of their own.
+type congestion struct {
+	congestionScore
+	// lateHosts is as lateIdentities.
+	lateHosts [2]ids.Identity
+	// opened holds the circuits whose open has not been checked, oldest first.
+	opened fifo.Queue[*circuit]
+	timer  clock.Timer
+}
+
+func (c *circuit) computeLateAt() clock.Instant {
+	roundTrip := c.listener.routes.findLongestRoundTrip()
+	return c.openedAt.Add(min(max(c.listener.minAnswerTime, roundTrip), roundTrip+maxHostDelay) + lateOpenMargin)
+}
+
+// watchOpen checks the open of a new circuit once it is due.
+func (t *Ingress) watchOpen(opened *circuit) {
+	t.congestion.timer.Fire = t.checkLateOpens
+	t.congestion.opened.Push(opened)
+	t.Timers.ScheduleBy(&t.congestion.timer, opened.computeLateAt())
+}
+
+// recordOpenAnswer runs at the first segment of a circuit.
+func (t *Ingress) recordOpenAnswer(now clock.Instant, answered *circuit) {
+	target, answerTime := answered.listener, now.Sub(answered.openedAt)
+	target.minAnswerTime = min(cmp.Or(target.minAnswerTime, answerTime), answerTime)
+	if answered.isAnsweredInTime = now < answered.computeLateAt(); answered.isAnsweredInTime {
+		t.congestion.recordAnswer(now)
+		target.congestion.recordAnswer(now)
+	}
+}
+
+// checkLateOpens counts the late opens that no dead listener, level of a node, or lateness of this router explains.
+func (t *Ingress) checkLateOpens(now clock.Instant) {
+	c := &t.congestion
+	for ; !c.opened.IsEmpty(); c.opened.Pop() {
+		oldest := c.opened.Peek()
+		target := oldest.listener
+		if oldest.isAnsweredInTime || oldest.isClosed && !oldest.isRouted {
+			continue
+		}
+		if lateAt := oldest.computeLateAt(); now < lateAt {
+			t.Timers.Schedule(&c.timer, lateAt)
+			return
+		}
+		if target.monitor.state == listenerReachable && !target.isOffline() && !target.hasLevel(now) && t.Timers.Lateness.Grace(now) < lateOpenMargin {
+			target.congestion.recordLateOpen(now, oldest.client.identity)
+			if target.host == 0 || rotateIn(c.lateHosts[:], target.host) {
+				c.recordLateOpen(now, oldest.client.identity)
+			}
+		}
+	}
+}
+
+// computeExcess returns by how much the scores of target and of the ingress say that the paths are congested, or 0.
+func (t *Ingress) computeExcess(now clock.Instant, target *listener) float64 {
+	return max(t.congestion.computeScore(now), target.congestion.computeScore(now), congestedScore) - congestedScore
+}
+
+// drawThrottled reports whether to hold back one new dial, or one copy of what has been sent.
+func (t *Ingress) drawThrottled(now clock.Instant, target *listener) bool {
+	excess := t.computeExcess(now, target)
+	return excess > 0 && t.Random.Float64()*(1+excess) > 1
+}
+
+func (t *Ingress) newCongestionRefusal(target *listener) *apiv1.Error {
+	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: overload.FinalRetryDelay, Message: fmt.Sprintf(
+		"the paths from router %q are congested: most opens, such as those to service %q, take over limit=%s", t.pool.Config().GetName(), target.service.name, lateOpenMargin)})
+}

@@ -1,0 +1,40 @@
+package ingress
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/router/machine"
+)
+
+func TestLateOpensOfSeveralIdentitiesAndHostsThrottleAllListeners(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		identityCount, hostCount int
+		isExpected               bool
+	}{
+		"many of each":     {100, 100, true},
+		"three identities": {3, 100, false},
+		"two hosts":        {100, 2, false},
+	} {
+		ingress := &Ingress{Environment: new(machine.Environment)}
+		now := clock.Instant(time.Hour)
+		for index := range 50 {
+			target := &listener{host: ids.Identity(1 + index%testCase.hostCount), isListed: true, routes: new(routeEntry)}
+			ingress.watchOpen(&circuit{client: &Client{identity: ids.Identity(1 + index%testCase.identityCount)}, listener: target, openedAt: now})
+			now = now.Add(200 * time.Millisecond)
+			ingress.Timers.Advance(now)
+		}
+		other := &listener{routes: new(routeEntry)}
+		if excess := ingress.computeExcess(now, other); (excess > 0) != testCase.isExpected {
+			t.Errorf("%s: excess=%.1f for another listener, expected is_throttled=%t", name, excess, testCase.isExpected)
+		}
+		for range 6 {
+			ingress.recordOpenAnswer(now, &circuit{listener: other, openedAt: now.Add(-time.Millisecond)})
+		}
+		if excess := ingress.computeExcess(now, other); excess > 0 {
+			t.Errorf("%s: excess=%.1f after six timely answers, expected 0", name, excess)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package dataplane
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+)
+
+// line bounds the frames that a process sends to routers. Its queue costs no CPU, so no node measures it. Urgent frames overtake the others.
+type line struct {
+	// frameTime is 0 for no bound.
+	frameTime                  time.Duration
+	urgentBusyUntil, busyUntil clock.Instant
+	frameCount                 int
+}
+
+// reserve returns how long a frame waits for the line.
+func (l *line) reserve(now clock.Instant, flags protocol.Flags) time.Duration {
+	l.frameCount++
+	l.busyUntil = max(l.busyUntil, now).Add(l.frameTime)
+	if flags&protocol.FlagUrgent == 0 {
+		return l.busyUntil.Sub(now)
+	}
+	l.urgentBusyUntil = max(l.urgentBusyUntil, now).Add(l.frameTime)
+	return l.urgentBusyUntil.Sub(now)
+}
+
+func TestFullLinesOfTransitRoutersCauseNoCollapse(t *testing.T) {
+	const capacity, overloadDuration = 100, 20 * time.Second
+	s := newLoadScript(t)
+	established := s.openStream(pattern{isKeptOpen: true, clientPeriod: time.Second})
+	s.offerLoad(s.clients, capacity, time.Second)
+	transits := s.listRouters(5, 6, 7)
+	for _, p := range transits {
+		p.line.frameCount = 0
+	}
+	s.offerLoad(s.clients, capacity, 2*time.Second)
+	frameCount := max(transits[0].line.frameCount, transits[1].line.frameCount, transits[2].line.frameCount)
+	for _, p := range transits {
+		p.line.frameTime = 2 * time.Second / time.Duration(frameCount)
+	}
+	offered := s.offerLoad(s.clients, 2*capacity, overloadDuration)
+	s.offerLoad(s.clients, capacity/2, 5*time.Second)
+	s.expectAllDials("from 5s after the overload", s.offerLoad(s.clients, capacity/2, 2*time.Second), time.Second)
+	unknownCount := 0
+	for _, each := range offered {
+		if errors.Is(each.dialError, apierror.OutcomeUnknown) {
+			unknownCount++
+		}
+	}
+	share := float64(countDials(offered, 2*time.Second)) / overloadDuration.Seconds() / capacity
+	t.Logf("goodput_share=%.2f unknown_count=%d of %d", share, unknownCount, len(offered))
+	if share < 0.4 || unknownCount > len(offered)/20 || !established.client.isOpen() {
+		t.Errorf("goodput_share=%.2f unknown_count=%d stream_error=%v, expected no collapse", share, unknownCount, established.client.err)
+	}
+}
+
+func TestHostBehindASlowLineIsNotCongested(t *testing.T) {
+	s := newLoadScript(t)
+	for _, egress := range s.listRouters(3, 4) {
+		s.findCondition(s.host.process, egress).queueDelay = 700 * time.Millisecond
+	}
+	s.dialAndWait(s.client, smallRequest)
+	s.expectAllDials("behind the slow line", s.offerLoad(s.clients, 20, 5*time.Second), 2*time.Second)
+}
