@@ -126,3 +126,5 @@ The score still oscillates, and streams' probes take the line while the queue is
 This was not run at full scale, and the simulation has one listener, so it tests only the listener's score.
 
 A burst of 3,000 devices made an ingress declare its own links down. Timers overtook a pass over the input that took a second, so their lateness showed nothing. The duration of that pass now counts as lateness too, and the grace covers listeners and routes.
+With that (`bench overload --node herd --standby --devices 3000 --competitors 3`), no link went down in the two runs with logs, and no stream was lost in four. The ingress, at a quarter of a core, was still saturated for 3 to 9 s,
+and 110 to 483 of the residents' 2,000 to 3,000 connects failed. Leaving resumptions out of the score, in two of those runs, changed nothing that could be told from noise.
