@@ -87,3 +87,14 @@ The other host was behind the same two egresses, so the dial gained nothing. Suc
 The credit for probes first broke the fire: 114 dials waited for their deadline, and 450 dials a second reached the controllers. The probes of some hundred lost listeners had used all of an ingress's credit.
 An open that was held for such a listener then got no probe, and their circuits, whose close counts from the first probe, lasted until the audit's timeout. No open is now held for a lost listener,
 and without credit the shared probes of the routes stand for its own while no egress answers. On the same seed none failed, and the dials were under 30 a second.
+
+## What full scale found
+
+The [second run](data-center-simulation.md#full-scale) saturated both surviving controllers with 4,000 to 9,000 requests for routes a second, from the fire until the circuits to dead hosts had closed.
+At scale 0.1 each ingress had asked as often, and no controller had noticed. These changes follow from that run, and **have not run at full scale.**
+
+| Cause | Change |
+|---|---|
+| An entry was needed while it had a circuit, so each ingress kept asking for routes to lost egresses | It asks for none until a listener returns. In a test, 6 requests in 15 s became 0. |
+| **My review of every new route** made all ingresses ask for all entries again, 10 to 15 s after each fault | An entry is asked for again only if the ingress's own link has become 12 ms faster |
+| The busy controllers announced the loss after about 6 s, and the suspicion had expired after 3 s, so 5,300 more connects were repeated | It lasts 10 s, and one probe of the other route ends it if the egress lives |

@@ -119,8 +119,7 @@ func (t *Ingress) sweep(now clock.Instant) {
 		t.announceEntry(now, entry)
 		// A controller that was late with news of a link has left the entry without one of its egresses.
 		isLate := !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval
-		if isLate || entry.hasDetour() && now.Sub(t.linksSettleAt) < sweepInterval || entry.reviewAt != 0 && now >= entry.reviewAt {
-			entry.reviewAt = 0
+		if isLate || entry.hasDetour() && now.Sub(t.linksSettleAt) < sweepInterval || t.takeOverestimates(entry) {
 			t.routeRefreshes.Add(entry, now)
 		}
 	}

@@ -79,6 +79,7 @@ func (t *Ingress) handleRouteAnswer(now clock.Instant, sequence uint64, path pro
 		slowAnswerCount = 0
 	}
 	answered.receivedAt = now
+	t.clearSuspicion(now, entry)
 	answered.probe = routeProbe{answeredAt: now, slowAnswerCount: slowAnswerCount}
 	if slowAnswerCount == maxSlowAnswerCount && now >= answered.nextRerouteAt {
 		answered.nextRerouteAt = now.Add(rerouteInterval)

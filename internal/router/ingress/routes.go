@@ -17,8 +17,6 @@ const (
 	maxRouteBatchSize = 256
 	// downTime is how long evidence of a failure keeps segments off a route that delivers nothing.
 	downTime = 3 * time.Second
-	// routeReviewDelay follows a new route. Its links may be new too, and first measured while many routers connected at once.
-	routeReviewDelay = 10 * time.Second
 )
 
 // routeKey is a listener's egresses, ascending. The second may be 0.
@@ -28,6 +26,8 @@ type route struct {
 	// path has length 0 if the route does not exist.
 	path      protocol.Path
 	roundTrip time.Duration
+	// linkRoundTrip is what this router measured on the first link when roundTrip was stored.
+	linkRoundTrip time.Duration
 	// receivedAt is when a frame last arrived on the route.
 	receivedAt clock.Instant
 	probe      routeProbe
@@ -62,8 +62,6 @@ type routeEntry struct {
 	timer clock.Timer
 	// requestedAt is when a replacement was last asked for.
 	requestedAt clock.Instant
-	// reviewAt is when routes that are new are asked for again, or 0.
-	reviewAt clock.Instant
 	// isUnannounced says that a failed route has changed, and that the listeners hear of it from nextAnnounceAt on.
 	isUnannounced  bool
 	nextAnnounceAt clock.Instant
@@ -105,9 +103,9 @@ func (e *routeEntry) isImprovedBy(received []*wirev1.Route) bool {
 // hasDetour reports whether the entry's routes are slower than they have been.
 func (e *routeEntry) hasDetour() bool { return e.sumRoundTrips() > e.leastRoundTrips+answerMargin/4 }
 
-// isNeeded is false while every listener of the entry is offline and has no circuit.
+// isNeeded is false while every listener of the entry has lost its egresses, or is unlisted and has no circuit.
 func (e *routeEntry) isNeeded() bool {
-	return slices.ContainsFunc(e.users.Values(), func(user *listener) bool { return !user.isOffline() || user.circuitCount > 0 })
+	return slices.ContainsFunc(e.users.Values(), func(user *listener) bool { return !user.isRetained && (user.isListed || user.circuitCount > 0) })
 }
 
 func (e *routeEntry) isInUse() bool {
@@ -225,8 +223,9 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 			isKept[index] = true
 			entry.routes[index].isDraining = candidate.IsDraining
 			entry.routes[index].roundTrip = time.Duration(candidate.RoundTripUs) * time.Microsecond
+			entry.routes[index].linkRoundTrip = t.findFirstLinkRoundTrip(path)
 		} else {
-			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, isDraining: candidate.IsDraining})
+			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, linkRoundTrip: t.findFirstLinkRoundTrip(path), isDraining: candidate.IsDraining})
 		}
 	}
 	if len(added) == 0 {
@@ -256,8 +255,28 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 	// replaces it: that controller may see less of the network than this router reaches.
 	replaceWhere(func(current *route, _ route) bool { return !current.isUsable(now) })
 	replaceWhere(func(*route, route) bool { return true })
-	entry.reviewAt = now.Add(routeReviewDelay)
 	t.handleRouteChange(now, entry, hasFailure)
+}
+
+// findFirstLinkRoundTrip returns 0 unless path has a first link that is up.
+func (t *Ingress) findFirstLinkRoundTrip(path protocol.Path) time.Duration {
+	if path.Len() < 2 {
+		return 0
+	}
+	roundTrip, _ := t.links.FindRoundTrip(path.At(1))
+	return roundTrip
+}
+
+// takeOverestimates reports, once, whether a route's first link has become much faster. A link that comes
+// up together with many others is first measured behind their handshakes.
+func (t *Ingress) takeOverestimates(entry *routeEntry) (hasOverestimate bool) {
+	for index := range entry.routes {
+		stored := &entry.routes[index]
+		if current := t.findFirstLinkRoundTrip(stored.path); current != 0 && stored.linkRoundTrip > current+answerMargin/4 {
+			stored.linkRoundTrip, hasOverestimate = current, true
+		}
+	}
+	return hasOverestimate
 }
 
 func (t *Ingress) handleRouteChange(now clock.Instant, entry *routeEntry, shouldAnnounce bool) {

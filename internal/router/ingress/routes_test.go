@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/router/machine"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 func TestEgressKeepsItsIndexWhenBothRoutesChange(t *testing.T) {
 	const now = clock.Instant(1)
 	for failed := range 2 {
-		ingress := &Ingress{Environment: &machine.Environment{Self: 1}}
+		ingress := newFixture(t).ingress
 		entry := &routeEntry{key: routeKey{3, 4}}
 		ingress.replaceRoutes(now, entry, []*wirev1.Route{{Routers: []uint32{1, 5, 3}}, {Routers: []uint32{1, 6, 4}}})
 		entry.routes[failed].downUntil = now.Add(downTime)

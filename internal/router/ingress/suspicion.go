@@ -6,10 +6,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
 
-// lossNoticeTimeout is the time after a link's failure by which a controller has announced the egresses that failed with it.
-const lossNoticeTimeout = 3 * time.Second
+// lossNoticeTimeout is the time after a link's failure by which even a busy controller has announced the egresses that failed with it.
+const lossNoticeTimeout = 10 * time.Second
 
-// suspicion says that an entry's egresses may have failed with a link of this router. Until one of their listeners
+// suspicion says that an entry's egresses may have failed with a link of this router. Until one of them
 // answers or the controllers have had time to say, early data waits for a probe, and the entry keeps its other route.
 type suspicion struct {
 	isSuspect bool
@@ -28,6 +28,10 @@ func (t *Ingress) suspectEgresses(now, heardSince clock.Instant) {
 			if first.path.Len() > 1 && first.roundTrip < nearest && !hasSimilarRoute {
 				entry.suspicion = suspicion{isSuspect: true, noticeDueAt: now.Add(lossNoticeTimeout)}
 				t.Timers.ScheduleBy(&entry.timer, entry.noticeDueAt)
+				if entry.isNeeded() && entry.isInUse() {
+					// An egress that answers spares the next open its wait.
+					t.probeRoute(now, entry, 1-index)
+				}
 			}
 		}
 	}

@@ -155,6 +155,9 @@ func (t *Ingress) giveUpOpens(target *listener) {
 // handleListingChange follows a ticket or an announcement that adds or removes the listener, or changes isRetained.
 func (t *Ingress) handleListingChange(now clock.Instant, target *listener) {
 	if !target.isOffline() {
+		if routes := target.routes.routes; routes[0].downUntil > routes[0].receivedAt || routes[1].downUntil > routes[1].receivedAt {
+			t.requestRoutes(now, target.routes)
+		}
 		t.reprobeListener(now, target)
 	} else if target.offlineAt = now; target.circuitCount > 0 && target.monitor.firstProbeAt == 0 {
 		// It may be draining, or gone.

@@ -329,7 +329,7 @@ func TestLossOfOneTransitRouterDelaysNoLaterDial(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFireScript(t)
 			f.crash(f.listRouters(lost...)...)
-			f.runFor(10 * time.Second)
+			f.runFor(15 * time.Second)
 			// A probe before the open would double the 80 ms of a route through the other region.
 			f.expectRequest(map[int]time.Duration{1: 15 * time.Millisecond, 2: 100 * time.Millisecond}[len(lost)])
 		})
@@ -424,5 +424,25 @@ func TestDialAfterEarlierResumptionAvoidsDeadListener(t *testing.T) {
 	f.request(other, time.Second)
 	if _, repeatCount := f.request(f.client, remoteRequestTime); repeatCount != 0 {
 		t.Errorf("repeat_count=%d, expected 0", repeatCount)
+	}
+}
+
+func TestNoRoutesAreAskedForLostEgresses(t *testing.T) {
+	f := newFireScript(t, func(s *script) { s.client = s.addDevice("", 1) })
+	f.client.dial("alpha", pattern{isKeptOpen: true, clientPeriod: 200 * time.Millisecond})
+	f.runFor(time.Second)
+	f.burnDataCenter()
+	f.runFor(5 * time.Second)
+	requestCount := 0
+	f.findRouter(1).filter = func(conn *connection, sent frame) {
+		message := new(wirev1.RouterMessage)
+		if isController(conn.peer.owner) && sent.kind == protocol.FrameMessage && message.UnmarshalVT(sent.payload) == nil && message.GetRoutes() != nil {
+			requestCount++
+		}
+		conn.queue(sent)
+	}
+	f.runFor(15 * time.Second)
+	if requestCount > 0 {
+		t.Errorf("request_count=%d, expected 0", requestCount)
 	}
 }
