@@ -48,3 +48,11 @@ Entries were replaced only when they failed, and a link's round trip was a minim
 - Three slow answers cause a request that avoids the route's transit routers. With 80 ms added at one transit router, requests are back under 30 ms within 10 s.
 - Eight slow samples in a row restart a link's estimate, so that controllers learn of it.
 - An entry remembers its least round trips, and a detour asks again after news of a link. Refreshing every entry on that news was rejected: some link of 4,000 routers is always new.
+
+## Route requests at full scale
+
+In the second full-scale fire, ingresses sent up to 23,000 route requests a second, which saturated the controllers after the fire and again at the region's return.
+
+**Wrong guess:** that region-disjoint routes had made an entry expensive. With 60 transit routers one costs 0.6 to 3.6 µs, whether routers are healthy, suspect, dead or hinted against.
+The count was the cause. Each reason to ask had its own delay, but a batcher sends everything that is queued whenever any item is due, so every status and every link's event was a request.
+The route batcher now makes five passes at once and then one a second, whatever the reasons. That bounds 3,700 ingresses at 3,700 passes a second. It has not run at full scale.

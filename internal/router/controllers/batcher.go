@@ -10,13 +10,19 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxPendingBatches is a Batcher's window of unanswered requests, and its only pacing.
-const maxPendingBatches = 2
+const (
+	// maxPendingBatches is a Batcher's window of unanswered requests.
+	maxPendingBatches = 2
+	// passBurst is the number of passes that need not keep BatchOptions.Interval.
+	passBurst = 5
+)
 
 // BatchOptions says how to ask the controllers about one kind of cached answer.
 type BatchOptions[Item comparable] struct {
 	Need    Need
 	MaxSize int
+	// Interval is the least mean time between two passes over the queue, or 0. It bounds the requests while reasons for them keep arriving.
+	Interval time.Duration
 	// IsLive reports whether item still needs an answer.
 	IsLive func(item Item) bool
 	// IsAwaited is as in Call.
@@ -47,11 +53,13 @@ type Batcher[Item comparable] struct {
 	isBlocked bool
 	// retryAt is the end of the backoff after a failure.
 	retryAt clock.Instant
+	// nextPassAt is when Interval allows the next pass.
+	nextPassAt clock.Instant
 }
 
 // NewBatcher returns an empty Batcher.
 func NewBatcher[Item comparable](pool *Pool, options BatchOptions[Item]) *Batcher[Item] {
-	b := &Batcher[Item]{BatchOptions: options, pool: pool, backoff: liveness.Backoff{Min: 100 * time.Millisecond, Max: time.Second}}
+	b := &Batcher[Item]{BatchOptions: options, pool: pool, nextPassAt: -clock.Instant(passBurst * options.Interval), backoff: liveness.Backoff{Min: 100 * time.Millisecond, Max: time.Second}}
 	b.timer.Fire = b.sendBatches
 	pool.RunAtHeartbeat(b.queueDeferred)
 	return b
@@ -84,6 +92,13 @@ func (b *Batcher[Item]) queueDeferred(now clock.Instant) {
 
 // sendBatches takes the newest items first, since a device is most likely to wait for those.
 func (b *Batcher[Item]) sendBatches(now clock.Instant) {
+	if !b.isBlocked && b.queued.Len() > 0 {
+		if now < b.nextPassAt {
+			b.pool.Timers.ScheduleBy(&b.timer, b.nextPassAt)
+			return
+		}
+		b.nextPassAt = max(b.nextPassAt, now.Add(-(passBurst-1)*b.Interval)).Add(b.Interval)
+	}
 	defer func() { b.isBlocked = b.queued.Len() > 0 }()
 	for b.queued.Len() > 0 && b.pendingCount < maxPendingBatches {
 		var items []Item

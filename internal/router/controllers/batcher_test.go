@@ -32,3 +32,28 @@ func TestFullWindowDoesNotHastenLaterItems(t *testing.T) {
 		t.Errorf("request_count = %d, expected %d", requestCount, expected)
 	}
 }
+
+func TestIntervalBoundsRequestsAfterBurst(t *testing.T) {
+	w := newWorld(t)
+	var askedCount, requestCount int
+	batcher := NewBatcher(w.pool, BatchOptions[int]{
+		MaxSize: 1000, Interval: time.Second,
+		IsLive: func(int) bool { return true },
+		NewRequest: func(items []int) *wirev1.RouterMessage {
+			requestCount++
+			askedCount += len(items)
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: &wirev1.RouteRequest{}}}
+		},
+		HandleReply: func(clock.Instant, []int, *wirev1.RouterMessage, *wirev1.ControllerMessage) uint64 { return 10 },
+	})
+	const itemCount = 100
+	for item := range itemCount {
+		batcher.Add(item, w.now)
+		if w.runFor(100 * time.Millisecond); item == passBurst-1 && requestCount != passBurst {
+			t.Errorf("request_count = %d, expected a burst of %d", requestCount, passBurst)
+		}
+	}
+	if w.runFor(time.Second); requestCount > passBurst+11 || askedCount != itemCount {
+		t.Errorf("request_count = %d for %d items in 11 s, expected at most %d for %d", requestCount, askedCount, passBurst+11, itemCount)
+	}
+}

@@ -307,6 +307,7 @@ func (t *Ingress) announceEntry(now clock.Instant, entry *routeEntry) {
 func (t *Ingress) newRouteBatcher() *controllers.Batcher[*routeEntry] {
 	return controllers.NewBatcher(t.pool, controllers.BatchOptions[*routeEntry]{
 		MaxSize:      maxRouteBatchSize,
+		Interval:     protocol.HeartbeatInterval,
 		IsLive:       (*routeEntry).isNeeded,
 		IsIncomplete: func(entry *routeEntry) bool { return entry.isUnknown },
 		NewRequest: func(entries []*routeEntry) *wirev1.RouterMessage {
