@@ -189,11 +189,12 @@ func BenchmarkIdleStream(b *testing.B) {
 	n.host.config.StreamLimit = maxStreamCount
 	var before, after runtime.MemStats
 	var conns []*Conn
+	driver := new(Driver)
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	for b.Loop() {
 		client, host := n.connectQuickly()
-		conns = append(conns, NewConn(nil, client.Stream), NewConn(nil, host))
+		conns = append(conns, NewConn(driver, client.Stream), NewConn(driver, host))
 		// The model of the ingress is not part of an end.
 		client.side.(*clientEnd).owner = nil
 		client.Stream = nil
