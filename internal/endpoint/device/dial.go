@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -85,6 +86,7 @@ func (m *Machine) Dial(now clock.Instant, request DialRequest, done func(*Channe
 		return func(clock.Instant, error) {}
 	}
 	m.start(now)
+	m.selection.healthCheckService = cmp.Or(m.selection.healthCheckService, request.Service)
 	d := &dial{DialRequest: request, target: m.getOrCreateTarget(request.Service), startedAt: now, done: done}
 	d.timer.Fire = d.handleTimeout
 	d.awaitsOffer = m.canOpen() && d.shouldResolveFirst(now)

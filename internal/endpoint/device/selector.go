@@ -46,7 +46,7 @@ type routerSelector struct {
 	// nextStallAt follows a move from a stalled one, by stallBackoff, and is the earliest further such move.
 	returnAt, nextStallAt clock.Instant
 	stallBackoff          liveness.Backoff
-	// healthCheckService is the service of the last accepted dial.
+	// healthCheckService is the service of the last accepted dial, or else of the first dial.
 	healthCheckService string
 	// pinned is the target of the last Roam, and roams waits for it to be the ingress.
 	pinned string
@@ -171,10 +171,11 @@ func (s *routerSelector) selectIngress(now clock.Instant) *Attachment {
 // A router that has just started may lack links, and one at a site that is cut off may not yet know that it can confirm no session.
 func (s *routerSelector) verifyRouter(now clock.Instant, a *Attachment, timeout time.Duration) (isVerified bool) {
 	m := s.machine
-	if a.hasOffered || s.healthCheckService == "" || !m.hasToken() || m.pollDeadline(now, a.healthyAt.Add(timeout)) {
+	hasService := s.healthCheckService != ""
+	if a.hasOffered || !hasService && s.ingress.isHealthy(now) || !m.hasToken() || m.pollDeadline(now, a.healthyAt.Add(timeout)) {
 		return true
 	}
-	if a.healthCheck.isDue(m, now, false) {
+	if hasService && a.healthCheck.isDue(m, now, false) {
 		a.healthCheck.isPending = true
 		a.presentToken()
 		m.sendResolve(now, a, &wirev1.Resolve{Service: s.healthCheckService}, func(now clock.Instant, offer *wirev1.Offer, err error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
@@ -232,4 +233,17 @@ func TestDirectLinkOutlastsNoRevocation(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The line is cut before the client has a standby, or a dial whose service could test the second router.
+func TestClientWithoutDialKeepsConfirmedSessionAtCutOffSite(t *testing.T) {
+	s := newScript(t, func(s *script) { s.addDevice("beta", 1, 2) })
+	s.client.crash(stateExited)
+	s.client.restart()
+	s.client.runStep(func(now clock.Instant) { s.client.machine.Connect(now, func(error) {}) })
+	s.runFor(300 * time.Millisecond)
+	s.cutSite()
+	s.findRouter(1).runStep(s.findRouter(1).node.Links.ProbeLinks)
+	s.runFor(20 * time.Second)
+	s.expectSiteRequest(20 * time.Millisecond)
 }
