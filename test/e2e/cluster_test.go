@@ -61,10 +61,11 @@ type cluster struct {
 	Controllers   []*node `json:"controllers"`
 	Routers       []*node `json:"routers"`
 
-	t          *testing.T
-	directory  string
-	ports      *dev.PortBlock
-	supervisor *process
+	t                *testing.T
+	directory        string
+	ports            *dev.PortBlock
+	supervisor       *process
+	hasRestartedNode bool
 }
 
 // newCluster returns a cluster with no nodes. A failed test prints its logs.
@@ -159,6 +160,7 @@ func (c *cluster) findNode(name string) *node {
 
 func (c *cluster) startNodes(nodes ...*node) {
 	c.t.Helper()
+	c.hasRestartedNode = true
 	for _, node := range nodes {
 		node.process = startProcess(c.t, c.resolvePath("logs/"+node.Name+".log"), node.Command...)
 	}
@@ -198,7 +200,9 @@ func (c *cluster) runWithIdentity(identityFile string, arguments []string) comma
 	if !slices.Contains(arguments, "-o") {
 		flags = append(flags, "-o", "json")
 	}
-	return runHoldfast(c.t, append(flags, arguments...)...)
+	result := runHoldfast(c.t, append(flags, arguments...)...)
+	result.isClusterIntact = c.supervisor != nil && !c.hasRestartedNode && !slices.ContainsFunc(c.Controllers, func(each *node) bool { return each.wasInterrupted.Load() })
+	return result
 }
 
 func (c *cluster) applyManifest(manifest string, flags ...string) commandResult {

@@ -9,7 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -59,6 +62,8 @@ type commandResult struct {
 	exitCode       int
 	stdout, stderr string
 	duration       time.Duration
+	// isClusterIntact says that the command ran against controllers that the test has never interrupted.
+	isClusterIntact bool
 }
 
 func runHoldfast(t *testing.T, arguments ...string) commandResult {
@@ -69,7 +74,7 @@ func runHoldfast(t *testing.T, arguments ...string) commandResult {
 	command.Stdout, command.Stderr = &stdout, &stderr
 	startTime := time.Now()
 	_ = command.Run() // The exit code is -1 if the process did not start or was killed.
-	return commandResult{t, arguments, command.ProcessState.ExitCode(), stdout.String(), stderr.String(), time.Since(startTime)}
+	return commandResult{t, arguments, command.ProcessState.ExitCode(), stdout.String(), stderr.String(), time.Since(startTime), false}
 }
 
 func (r commandResult) checkExit(expected int) error {
@@ -80,8 +85,29 @@ func (r commandResult) checkExit(expected int) error {
 	return nil
 }
 
+var requestIDPattern = regexp.MustCompile(`request_id=([\w-]+)`)
+
+// repeatRefusedWrite does what docs/cli.md tells users to do. Controllers that share a machine lose
+// quorum together when its disk or its processors stall for a second, and must then refuse writes.
+func (r commandResult) repeatRefusedWrite() commandResult {
+	for deadline := time.Now().Add(convergenceTimeout); time.Now().Before(deadline) && (r.exitCode == exitNoQuorum || r.exitCode == exitOutcomeUnknown); {
+		r.t.Logf("repeating after %s", r.stderr)
+		arguments := r.arguments
+		if match := requestIDPattern.FindStringSubmatch(r.stderr); match != nil && !slices.Contains(arguments, "--request-id") {
+			arguments = append(slices.Clip(arguments), "--request-id", match[1])
+		}
+		time.Sleep(pollInterval)
+		r = runHoldfast(r.t, arguments...)
+	}
+	return r
+}
+
+// requireExit repeats a write that is expected to succeed only while the test has caused no fault.
 func (r commandResult) requireExit(expected int) commandResult {
 	r.t.Helper()
+	if expected == 0 && r.isClusterIntact {
+		r = r.repeatRefusedWrite()
+	}
 	requireNoError(r.t, r.checkExit(expected))
 	return r
 }
@@ -99,14 +125,15 @@ func (r commandResult) requireOutput(substrings ...string) commandResult {
 
 func decodeOutput[Document any](result commandResult) (document Document) {
 	result.t.Helper()
-	result.requireExit(0)
+	result = result.requireExit(0)
 	requireNoError(result.t, json.Unmarshal([]byte(result.stdout), &document))
 	return document
 }
 
 // process is a background process that a test started or that `dev` reported.
 type process struct {
-	handle *os.Process
+	handle         *os.Process
+	wasInterrupted atomic.Bool
 }
 
 // startProcess runs arguments until the test ends, appending output to logPath.
@@ -128,17 +155,22 @@ func startProcess(t *testing.T, logPath string, arguments ...string) *process {
 
 func (p *process) isRunning() bool { return p.handle.Signal(syscall.Signal(0)) == nil }
 
-func (p *process) pause()  { _ = p.handle.Signal(syscall.SIGSTOP) }
+func (p *process) interrupt(signal syscall.Signal) {
+	p.wasInterrupted.Store(true)
+	_ = p.handle.Signal(signal)
+}
+
+func (p *process) pause()  { p.interrupt(syscall.SIGSTOP) }
 func (p *process) resume() { _ = p.handle.Signal(syscall.SIGCONT) }
 
 func (p *process) kill() {
-	_ = p.handle.Kill()
+	p.interrupt(syscall.SIGKILL)
 	p.waitForExit()
 }
 
 // stop sends SIGTERM, and SIGKILL if that has no effect.
 func (p *process) stop() {
-	_ = p.handle.Signal(syscall.SIGTERM)
+	p.interrupt(syscall.SIGTERM)
 	p.resume()
 	if !p.waitForExit() {
 		p.kill()
