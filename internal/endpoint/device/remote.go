@@ -164,6 +164,9 @@ func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error,
 		if isWatched || lastCheckAt < r.retry.backgroundAt {
 			r.retry.backgroundAt = lastCheckAt
 		}
+		if isWatched {
+			r.retry.foregroundAt = lastCheckAt
+		}
 	}
 	if isProofRefusal(err) && !r.hasRefusedToken {
 		r.hasRefusedToken = true

@@ -258,7 +258,10 @@ func (s *routerSelector) adoptIngress(now clock.Instant, next *Attachment) {
 	}
 	m.session.retry.foregroundAt = now
 	for _, moving := range m.movingRemotes.Values() {
-		moving.retry.foregroundAt = now
+		if moving.retry.foregroundAt = now; moving.absentAt != 0 {
+			// Only the previous ingress would have announced the listener's return.
+			moving.retry.backgroundAt = now
+		}
 	}
 	for _, each := range m.targets.Values() {
 		// Each ingress ranks the listeners by its own distance.

@@ -446,3 +446,42 @@ func TestNoRoutesAreAskedForLostEgresses(t *testing.T) {
 		t.Errorf("request_count=%d, expected 0", requestCount)
 	}
 }
+
+// The fallback router's ticket never listed the dead host, so only a controller can say that it is offline.
+func TestDisplacedDevicesShareOneAnswerAboutDeadHost(t *testing.T) {
+	const deviceCount = 10
+	f := newFireScript(t, addClients(deviceCount-1))
+	f.findRouter(2).crash(stateExited)
+	streams := f.openIdleStreams(7)
+	f.crash(f.findRouter(1).process)
+	f.nearHost.crash(stateExited)
+	f.runFor(time.Second)
+	f.findRouter(2).restart()
+	f.runFor(time.Second)
+	before := f.countWork()
+	for index, each := range streams {
+		if index%7 == 0 {
+			each.client.write(100)
+			f.runFor(300 * time.Millisecond)
+		}
+	}
+	f.runFor(8 * time.Second)
+	if count := f.findRouter(2).node.Devices.Len(); count != deviceCount {
+		t.Fatalf("device_count=%d at the fallback router, expected %d", count, deviceCount)
+	}
+	f.expectWork(before, workCounts{deviceRequests: 2 * deviceCount, controllerRequests: 2 * deviceCount, connections: 5 * deviceCount})
+}
+
+func TestSlowHostCausesFewProbes(t *testing.T) {
+	f := newFireScript(t)
+	f.nearHost.filter = func(conn *connection, sent frame) { f.schedule(100*time.Millisecond, func() { conn.queue(sent) }) }
+	counts := f.countFrames()
+	const requestCount = 30
+	for range requestCount {
+		f.expectRequest(time.Second)
+		f.runFor(300 * time.Millisecond)
+	}
+	if t.Logf("%+v", *counts); counts.circuitMessages > requestCount {
+		t.Errorf("counts = %+v, expected fewer probes than the %d requests", *counts, requestCount)
+	}
+}
