@@ -48,7 +48,7 @@ type Link struct {
 	probedAt clock.Instant
 	// answerDueAt is when the oldest probe since the last answer is overdue although the peer is heard, or 0.
 	answerDueAt clock.Instant
-	// hasLostProbe says that answerDueAt has passed, so the link may work in one direction only.
+	// hasLostProbe says that answerDueAt has passed or the peer was suspected since its last answer, so the link may work in one direction only.
 	hasLostProbe bool
 	// sampleFrom is the time of the oldest probe that measures the round trip and not an outage.
 	// It is clock.Never from an outage to the next answer, and 0 once the next probe has given a sample.
@@ -143,7 +143,9 @@ func (l *Link) checkLiveness(now clock.Instant) {
 		l.sendProbe(now)
 	}
 	l.checkAnswer(now)
-	if l.sampleFrom == 0 && (l.detector.State() == liveness.Suspect || l.hasLostProbe) {
+	// Only an answer ends a suspicion, since a peer that hears nothing still sends probes.
+	l.hasLostProbe = l.hasLostProbe || l.detector.State() == liveness.Suspect
+	if l.sampleFrom == 0 && l.hasLostProbe {
 		l.sampleFrom = clock.Never
 	}
 	if l.detector.State() == liveness.Dead {

@@ -130,6 +130,24 @@ func TestSilentPeerIsMarkedDownAndThenClosed(t *testing.T) {
 	}
 }
 
+// A peer that hears nothing still sends probes.
+func TestOnlyAnAnswerEndsASuspicion(t *testing.T) {
+	f := newFixture(t, true)
+	peer := f.neighbors[4]
+	peer.isSilent = true
+	for peer.link.isUp {
+		f.runFor(f.Timers.Deadline().Sub(f.now))
+	}
+	f.Receive(f.now, peer.link, protocol.FrameHeartbeat, 0, make([]byte, heartbeatSize))
+	if peer.link.isUp {
+		t.Error("the link is up after a heartbeat that answers no probe")
+	}
+	peer.isSilent = false
+	if f.runFor(time.Second); !peer.link.isUp {
+		t.Error("the link is down although the peer answers")
+	}
+}
+
 func TestNewConnectionTakesOverALink(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		incarnation    byte
