@@ -264,3 +264,58 @@ The model that wrote these two changes also found the failures, and [a second re
 |---|---|
 | The leak check also waits while streams move to another ingress | In seed 811851 a device returned to its preferred router 59 s after the last fault. The check ran 0.3 s after the old circuits had closed, inside the 500 ms for their report. A planted leak fails 13 of 20 seeds before and after. |
 | The end of the faults waits 2 s more for a block that is still pending | In seed 951399 the block committed just after the test had tried to lift it, so the device was rightly denied. |
+
+## Fifth check: overload, a lost data center and partial knowledge
+
+A fifth model, which had written none of the product, read the code added since 010fca9 and drove it into each suspected fault.
+Every fix has a test that failed before it.
+
+### Faults found
+
+| Fault | Found by | Fix and test |
+|---|---|---|
+| A notice that revoked everything carried no denials. After a router's restart, or a block beside a wide policy deletion, a stale controller readmitted the blocked device. | Reading | a196627, `TestDenialIsKnownBesideWideRevocation` |
+| At the connection limit of a proxy or tunnel, pending dials, as from a port scan, aborted established idle connections. | Reading | 5b3964f, `TestPendingDialsDisplaceNoEstablishedConnection` |
+| Idle streams were lost after a connection reset at a saturated router, 12 of 60. The device waited 15 s, and the host 10 s. | A script | 6f44da2, `TestStreamsOutlastResetAtSaturatedRouter` |
+| An unreachable listener was never probed again. With no informed controller, dials failed after the line's return, until the ticket expired. | Random partial repairs, 5 of 1,500 seeds | 4bd0515, `TestLostListenerReturnsWithoutAnnouncement` |
+| An ingress that had missed a listener's announcement did not find it. | The same, 1 seed | 933fa22, `TestListenerIsFoundAfterMissedAnnouncement` |
+| The dials that share one slow request to a controller had no bound on their number. | Reading | 881b80a, `TestResolvesThatShareASlowRequestAreBounded` |
+| A suspected link came up again on any frame. After a one-way cut the peer's probes did that, and the router's devices left after 2.0 s instead of 1.7 s. | Simulation seed 800876 | Only an answer ends a suspicion: `TestOnlyAnAnswerEndsASuspicion` |
+
+### Faults that remain
+
+- A repeated open of a stream that the host has shed gets `REJECTED` instead of `OVERLOADED`, because a session keeps only its last refusal. One run had 273.
+- With every transit router paused, a client whose two routers are both isolated may stay with the one that does not reach its host: 2 of 6 proxies.
+- A takeover took 3.25 s instead of 3 s on a router with limited CPU, in 3 of 1,800 seeds. No promise bounds it.
+- With every process short of CPU, at a load average of 190 to 240, goodput fell to about 0 and streams stalled for 12 to 20 s. No data was lost. It did not happen at a load of 50.
+
+These were found by reading, and have no reproduction:
+
+- An idle stream that leaves a silent but running ingress needs up to 16 s to notice and may queue for 20 s at a saturated one. Its host waits 26 s.
+- A router misses denials that follow an incomplete presence log, or that it first hears from a controller without history.
+- A prefetch that a lagging controller answers is not repeated before the first dial.
+- A compromised router can list an intercepted address as a router's. The tunnel then excludes that address, and traffic to it takes the default route.
+
+### Runs
+
+The directed runs used real processes in a network namespace: six proxies, 60 dials a second and streams with sequence numbers. None repeated a request or delivered a wrong byte.
+Their scripts and the random generators were exploratory, and are not in the repository.
+
+| Run | Result |
+|---|---|
+| Three controllers and a transit router stopped, one survivor half connected, then an ingress killed and a device blocked | Dials failed only for the blocked device, and while the egress had no link. |
+| Each role paused for 0.3 to 25 s | No stream lost |
+| A host throttled to about 400 dials a second, offered 900 and 2,000 | 380 to 460 a second succeeded, and no stream paused for more than 178 ms. |
+| 3,000 idle streams through a rolling restart, a lost data center and a saturated fallback | None lost |
+| Simulation: 5,500 seeds of partial repairs after the fixes, 2,300 of stale controllers, 1,800 of overload with faults | Only the three slow takeovers |
+| `TestSimulation`, 8,000 new seeds, and `TestPartialKnowledge`, 1,500 | Seed 800876 |
+
+`TestPromises` ran with `-duration 2m`.
+
+| Seeds | Code | Flags | Load average | Failed |
+|---|---|---|---|---|
+| 2001 to 2004 | f004da2 | `-partitions` | 50 to 190 | none |
+| 2011 to 2014 | 5b3964f | `-uncached edge -writers 48` | about 230 | all four |
+
+Seeds 2012 and 2014 were void: the test got no CPU for 222 of about 423 s. No other check failed.
+**Seeds 2011 and 2013 got `NOT_READY` until 3.5 and 3.4 s after a restart, where 3 s are allowed.** As in the fourth check, the controller took about 1.5 s to listen, and then waited its 2 s for witnesses. The allowance is unchanged.

@@ -80,3 +80,27 @@ These were read by someone other than their author.
 
 One change has had no second review. `TestConnEndings` required a route of exactly three routers, and once got one through both transit routers, with a measured round trip of 79 ms.
 Routes follow measured round trips, so that is allowed. The test now checks both ends of the route and accepts three or four routers (c26e195).
+
+## Changes since 010fca9
+
+The verdicts are model-labelled, by a model that had written none of these changes. It read `git diff 010fca9 9228d4f --diff-filter=MD -- '*_test.go'`.
+
+| Change | Verdict |
+|---|---|
+| `TestTimerFollowsEarlierInput` was deleted with the event loop | Weaker: the property remained, with no test. `TestLateAlarmFollowsEarlierInput` restores it, and fails 200 of 200 rounds without `AwaitInput`. |
+| The tests of admission, fair queues, processor counts, the memory reserve and the custom Ed25519 were deleted | Accepted. Their code is gone. |
+| The tests of a process's own lateness were deleted | Accepted. One has returned, and `TestDetectorIgnoresSilenceDuringOwnPause` and the simulation's pauses cover the others indirectly. |
+| The test of a held open was replaced | As strict. Without `PostponeOpen`, four tests of moves fail. |
+| `TestTimerInequalities` lost one inequality | Weaker. An idle stream's move can now outlast its host's wait, which [the promise check](promise-check.md#faults-that-remain) lists. |
+| `TestLevelHoldsBackSourcesThatNeverReturn`: 85% of the capacity, now 80% (d07be29) | Weaker, and not restored. The product now gives 84%, in exchange for failing no dial after a stall. The test is of this release. |
+| `TestLossOfOneTransitRouterDelaysNoLaterDial` dials after 15 s instead of 10 s (21842ba) | Weaker, and not restored. With both nearby routers lost, a dial at 10 s takes over 100 ms. Fewer route reviews keep the surviving controllers from saturating. The test is of this release. |
+| `TestRevokedBindResetsStreamsAndReturns`: 5 s, now 32 s | Accepted. The backoff already reached 32 s in v0.3.0, and the old limit held only for its seed. |
+| `TestVanishedClientIsReset` and `TestVanishedClientLeavesNothing`: 30 s, now 50 s | Accepted. It applies only behind a dead or silent ingress, by design. The 30 s case remains, and a lower bound is new. |
+| `TestNoisySourcesShedOnlyThemselves` adds `RefusalTimeout` to its 100 ms, and `TestBurstOfOpensDelaysOnlyItsIdentity` one turn of 10 ms | Accepted. Both follow from the new shedding. |
+| `TestPauseCausesNoReconnectStorm`, `TestFindsRouterAmongUnreachableOnes` and `TestSplitControlPlaneHidesNoHost` count more connections | Accepted. The difference is the standby connections. |
+| `TestPrefersNearestRouterAndReturns`: 80 ms, now 200 ms | Accepted. Devices spread their fallback on purpose. |
+| `TestIdleStreamsMoveAtOnceToRouterWithSpareCapacity`: 100 ms, now 500 ms | Accepted. Idle streams move in the background class. |
+| `TestStreamsSurviveFaults` bounds each read by 7 s instead of the whole transfer | Accepted. The data and faults are the same, and the cases run together under the race detector again. |
+| The device tests' mock ingress reports a lost egress | Accepted. The simulation tests the real ingress's verdict. |
+| `TestOrderedLaneKeepsOrderAcrossWorkers` has one class | Accepted. Reports use only one. |
+| The two-way share of a line is 80%, the demo's fault is harder, and `TestRoutesComeFromControllerThatKnowsSome` asserts more | Stricter |
