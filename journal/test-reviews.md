@@ -104,3 +104,4 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | The device tests' mock ingress reports a lost egress | Accepted. The simulation tests the real ingress's verdict. |
 | `TestOrderedLaneKeepsOrderAcrossWorkers` has one class | Accepted. Reports use only one. |
 | The two-way share of a line is 80%, the demo's fault is harder, and `TestRoutesComeFromControllerThatKnowsSome` asserts more | Stricter |
+| `test/e2e` repeats a write after `NO_QUORUM` or `OUTCOME_UNKNOWN` until the test first interrupts a controller (d2c1976) | Accepted, though weaker. A stall of the shared disk is a real loss of quorum, the repeat keeps the request ID and is logged, and writes after a fault are as strict as before. But these tests no longer notice a healthy cluster that refuses one write, as one did in [the second check](promise-check.md#second-check). |
