@@ -15,9 +15,9 @@ func (l *listener) listPaths() [3]protocol.Path {
 	return [...]protocol.Path{l.routes.routes[0].path, l.routes.routes[1].path, l.learnedPath}
 }
 
-// sendProbe completes header. It does nothing if its path is empty.
+// sendProbe completes header. It does nothing, and so costs no credit, if its path is empty or lacks its first link.
 func (t *Ingress) sendProbe(now clock.Instant, header protocol.Header) {
-	if header.Path.Len() > 0 {
+	if header.Path.Len() == 1 || header.Path.Len() > 1 && t.links.HasLink(header.Path.At(1)) {
 		t.lastRequestID++
 		t.probeCredit.recordProbe(now)
 		header.Kind, header.Incarnation = protocol.KindMessage, t.Incarnation

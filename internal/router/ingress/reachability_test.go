@@ -32,3 +32,18 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 		})
 	}
 }
+
+// A router that is cut off must be able to test all its listeners as soon as a link returns.
+func TestProbesWithoutLinkCostNoCredit(t *testing.T) {
+	f := newFixture(t)
+	for binding := range uint64(100) {
+		silent := f.ingress.storeListener(f.now, &service{id: 1}, &wirev1.TicketListener{Binding: binding + 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
+		silent.isListed = true
+		f.ingress.replaceRoutes(f.now, silent.routes, []*wirev1.Route{{Routers: []uint32{1, 3, 2}}})
+		f.ingress.probeListener(f.now, silent)
+	}
+	f.runFor(time.Minute)
+	if debt := f.ingress.probeCredit.computeDebt(f.now); debt != 0 {
+		t.Errorf("debt=%.0f, expected 0", debt)
+	}
+}
