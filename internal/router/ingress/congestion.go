@@ -27,12 +27,16 @@ const (
 	maxHostDelay = time.Second
 	// scoreHalfLife lets a score end where no open follows.
 	scoreHalfLife = 10 * time.Second
+	// minCongestionDuration is how long opens must be late before a refusal ends its dial. The backlog of a stall drains sooner.
+	minCongestionDuration = 2 * time.Second
 )
 
 // congestionScore finds a queue that no node measures, such as that of a line, from the opens that pass through it.
 type congestionScore struct {
 	score     float64
 	updatedAt clock.Instant
+	// firstLateAt and lastLateAt bound the late opens that followed each other within minCongestionDuration, or are 0.
+	firstLateAt, lastLateAt clock.Instant
 	// lateIdentities holds the dialers of the last late opens. They do not count again, so that a few cannot hold back the others.
 	lateIdentities [3]ids.Identity
 }
@@ -51,9 +55,16 @@ func (s *congestionScore) recordAnswer(now clock.Instant) {
 }
 
 func (s *congestionScore) recordLateOpen(now clock.Instant, dialer ids.Identity) {
-	if rotateIn(s.lateIdentities[:], dialer) {
+	if s.lastLateAt == 0 || now.Sub(s.lastLateAt) >= minCongestionDuration {
+		s.firstLateAt = now
+	}
+	if s.lastLateAt = now; rotateIn(s.lateIdentities[:], dialer) {
 		s.score, s.updatedAt = min(s.computeScore(now)+1, maxScore), now
 	}
+}
+
+func (s *congestionScore) isPersistent() bool {
+	return s.lastLateAt.Sub(s.firstLateAt) >= minCongestionDuration
 }
 
 // rotateIn replaces the oldest of recent with value, and reports whether value is new.
@@ -132,6 +143,10 @@ func (t *Ingress) drawThrottled(now clock.Instant, target *listener) bool {
 }
 
 func (t *Ingress) newCongestionRefusal(target *listener) *apiv1.Error {
-	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: overload.FinalRetryDelay, Message: fmt.Sprintf(
+	retryAfter := lateOpenMargin
+	if t.congestion.isPersistent() || target.congestion.isPersistent() {
+		retryAfter = overload.FinalRetryDelay
+	}
+	return apierror.ToProto(&apierror.Error{Code: apierror.Overloaded, RetryAfter: retryAfter, Message: fmt.Sprintf(
 		"the paths from router %q are congested: most opens, such as those to service %q, take over limit=%s", t.pool.Config().GetName(), target.service.name, lateOpenMargin)})
 }

@@ -67,3 +67,13 @@ func TestHostBehindASlowLineIsNotCongested(t *testing.T) {
 	s.dialAndWait(s.client, smallRequest)
 	s.expectAllDials("behind the slow line", s.offerLoad(s.clients, 20, 5*time.Second), 2*time.Second)
 }
+
+// After a stall, the lines have a backlog that drains by itself.
+func TestBriefBacklogOfLinesRefusesNoDial(t *testing.T) {
+	s := newLoadScript(t)
+	s.offerLoad(s.clients, 20, 2*time.Second)
+	for _, p := range s.listRouters(5, 6, 7) {
+		p.line.busyUntil = s.now.Add(1500 * time.Millisecond)
+	}
+	s.expectAllDials("during and after the backlog", s.offerLoad(s.clients, 20, 5*time.Second), 3*time.Second)
+}
