@@ -35,3 +35,50 @@ Before the region fire the devices used 2.9 cores, the access routers 2.0, hosts
 - `predicts_losses` compares `cluster what-if` with the ground truth. The first comparison differed by four displaced devices: the cluster counts hosts as devices, and the truth now does too.
 - A process of a shard had as few as two threads, and the east's 110 access routers needed 0.75 of them. The region's return doubles their load for a few seconds, so they saturated while the machine had processors left.
   Each now has at least four. **That gain is the simulator's.** That the routers then took 23 s or more to recover was the product's fault.
+
+## Scale 0.1
+
+Each run had five 8-core virtual machines of its own, with the built-in round trips. The runs of one commit ran at the same time. Times are p99.9 in ms, warm / cold.
+
+| `data-center-fire.yaml` | Seed | After the fire | From 3 s after it | One survivor | After the return | Failed | Verdict |
+|---|---|---|---|---|---|---|---|
+| 21842ba | 201 | 266 / 355 | 128 / 163 | 123 / 249 | 582 / 992 | 0 | Pass |
+| | 202 | 314 / 374 | 237 / 374 | 124 / 249 | never | 745 | P5 and F3 fail |
+| | 203 | 299 / 388 | 124 / 173 | 123 / 252 | never | 465 | P5 fails |
+| With `redial_within: 30s` | 204 | 285 / 328 | 246 / 341 | 122 / 248 | 604 / 1,330 | 3 | Pass |
+| 213b22c, which paces route requests, and the change below | 201 | 262 / 325 | 130 / 268 | 121 / 248 | never | 83 | P5 fails |
+| | 202 | 266 / 330 | 130 / 172 | 124 / 246 | 844 / 1,520 | 0 | Pass |
+| | 203 | 283 / 404 | 212 / 357 | 123 / 250 | 231 / 436 | 0 | Pass |
+| The same, ended by a forced recovery | 205 | 284 / 362 | 173 / 260 | | 319 / 499 | 0 | Pass |
+
+No stream was lost, and no connect failed before the return. **T22 is missed at the region's return.** An east machine then starts controllers, routers and hosts, while its 110 access routers make 550 TLS handshakes
+and fetch their tickets, and every device needs a handshake with the new hosts. The machine saturates for 2 to 11 s, and its routers refuse dials with `OVERLOADED`.
+
+- **Failed:** fetching only 8 usable tickets for each announcement. The retry for an announced listener fetched the others half a second later, and the requests rose. It was not kept.
+- A slow second at 46 s is the close of the circuits to dead hosts, which all ingresses do 15 s after the loss.
+- T4 is missed in this scenario, with 330 to 440 ms. After the fire a stream's other route goes through the far region, and takes 113 ms.
+
+| `region-fire.yaml` | Seed | After the fire | One survivor | After the return | Cores of routers, hosts and controllers |
+|---|---|---|---|---|---|
+| b970a67 | 211; 212; 213 | 95 / 150; 103 / 143; 102 / 440 | 94 / 219; 130 / 213; 130 / 227 | 96 / 177; 140 / 191; 139 / 203 | 7.7; 7.4; 7.1 |
+| 21842ba | 211; 212; 213 | 96 / 146; 95 / 146; 100 / 147 | 254 / 545; 107 / 213; 120 / 229 | 124 / 294; 122 / 187; 132 / 198 | 7.3; 8.7; 8.2 |
+
+All six passed, and no connect failed. The run of 21842ba with seed 211 lost 1.8 cores to the hypervisor, and the others at most 0.5. The new code takes about a tenth more CPU.
+
+`whole-region-fire.yaml`, seed 206, once and not pinned: none of 298,070 connects failed, and no stream was lost. After the fire the p99.9 of warm connects was 819 ms for displaced devices, 279 in the central region and 60 in the west.
+
+## Full scale
+
+Two runs of `data-center-fire.yaml`, with 30, 40 and 70 ms between the regions. **Both failed.**
+
+| Commit, seed | Machines | Before the fire | After it | One survivor | After the return |
+|---|---|---|---|---|---|
+| 5755e86, 111 | 103, with 434 cores. Transit routers had 2 cores, and shared them in the west. | 87 / 280 | 96% failed | 98% failed | 76% failed |
+| f287cd6, 112 | 123, with 588 cores. Each surviving transit router had 4. | 90 / 297 | 121 of 901,372 failed; warm p99 348, p99.9 4,069 | 182 / 299, none failed | 51,154 of 600,298 failed |
+
+**The first run's machines were too small, and the product then collapsed.** A transit machine was 54% busy before the fire, of which its router was 11 points and its virtual network the rest. In the fire's first second the
+survivors were saturated, with their routers at 0.4 of a core. Writes rose from 0.7 to 1.5 million a second, and goodput stayed near 0.1% for 130 s. `plan` now sizes transit machines from these figures.
+
+**In the second run the controllers were the bottleneck.** They got up to 13,000 requests for routes a second, and logins waited for up to 10 s at 30 to 37 s, 41 to 53 s and 60 to 76 s. There is no profile, so that the requests caused the waits is inferred from their timing.
+T3 was 8.7 s, T6 5.1 s and T7 2.8 GiB, so P1, P2 and F1 failed, and one write without quorum got `OUTCOME_UNKNOWN`. From 165 s some east access machines saturated and did not recover, with 18,000 to 23,000 requests for routes a second and 709 lost streams.
+[The requests were cut afterwards](listener-reachability.md#what-full-scale-found). At scale 0.1 they now end within seconds of the fire, and **that has not run at full scale.**
