@@ -82,3 +82,19 @@ survivors were saturated, with their routers at 0.4 of a core. Writes rose from 
 **In the second run the controllers were the bottleneck.** They got up to 13,000 requests for routes a second, and logins waited for up to 10 s at 30 to 37 s, 41 to 53 s and 60 to 76 s. There is no profile, so that the requests caused the waits is inferred from their timing.
 T3 was 8.7 s, T6 5.1 s and T7 2.8 GiB, so P1, P2 and F1 failed, and one write without quorum got `OUTCOME_UNKNOWN`. From 165 s some east access machines saturated and did not recover, with 18,000 to 23,000 requests for routes a second and 709 lost streams.
 [The requests were cut afterwards](listener-reachability.md#what-full-scale-found). At scale 0.1 they now end within seconds of the fire, and **that has not run at full scale.**
+
+## The release's runs at scale 0.1
+
+e5eb310, six runs at once on five 8-core machines each. p99.9 in ms, warm / cold. No connect failed, and no stream was lost.
+
+| Scenario, seed | After the fire | From 3 s | One survivor | After the return | Verdict |
+|---|---|---|---|---|---|
+| Data center, 300 | 257 / 399 | 147 / 188 | 138 / 257 | 1,013 / 1,896 | P5 fails: 10 streams waited over 1 s |
+| Data center, 301 | 296 / 394 | 127 / 182 | 126 / 254 | 593 / 1,016 | Passes |
+| Data center, 302 | 269 / 326 | 146 / 289 | 122 / 249 | 1,708 / 2,288 | P5 fails: 39 streams |
+| Region, 310 | 102 / 141 | | 129 / 224 | 144 / 174 | Passes |
+| Region, 311 | 96 / 149 | | 109 / 216 | 113 / 197 | Passes |
+| Region, 312 | 106 / 153 | | 132 / 226 | 150 / 242 | Passes |
+
+In each failed run, the violations that the report lists all cross one transit router, 1 to 3 s after the return. Nothing spreads the return in time: routes, tickets and handshakes all move back in its first seconds.
+The next thing to try is to give each ingress its own random delay of tens of seconds before it prefers a returned listener or route, while the present ones work.

@@ -70,3 +70,14 @@ The benchmark first ran without `AfterInput`, and so without turns. It then serv
 | A host sharded by identity | Not tried. |
 | A cache of verified tokens at a host | 13% of a handshake, but only for a host with several of one device's services |
 | Larger first stacks for the relay's goroutines | Stack growth is 6% of a host |
+
+## The controller's floors with `crypto/ed25519`
+
+v0.3.0 against aea7db1, alternately on a 32-core VM, with `bench login --rate 30200 --duration 8s` and `bench dial --rate 300000 --duration 5s`:
+
+| | v0.3.0 | Now |
+|---|---|---|
+| Logins: failed; µs each | 0, 0, 7,303; 177, 177, 182 | 0, 0, 26,294; 208, 224, 220 |
+| Circuits: failed; µs each | 0, 0, 0; 18, 19, 21 | 0, 3,237, 0; 20, 27, 22 |
+
+Every run with a failure waited 38 to 121 s for the hypervisor. At 32,000 logins a second the new code failed 0, 559 and 2,602, and v0.3.0 none. So 30,000 holds with no margin, and the standard library stays.
