@@ -316,6 +316,10 @@ Their scripts and the random generators were exploratory, and are not in the rep
 |---|---|---|---|---|
 | 2001 to 2004 | f004da2 | `-partitions` | 50 to 190 | none |
 | 2011 to 2014 | 5b3964f | `-uncached edge -writers 48` | about 230 | all four |
+| 2011 and 2013 again | b312ae0 | the same | 35 to 55 | none |
+| 2101 to 2104 | e5eb310 | `-partitions` for the first two | about 50 | none |
 
 Seeds 2012 and 2014 were void: the test got no CPU for 222 of about 423 s. No other check failed.
 **Seeds 2011 and 2013 got `NOT_READY` until 3.5 and 3.4 s after a restart, where 3 s are allowed.** As in the fourth check, the controller took about 1.5 s to listen, and then waited its 2 s for witnesses. The allowance is unchanged.
+The two seeds were repeated only to test that explanation, and their passing fixes nothing.
+At e5eb310 the package's directed tests also pass, and so do seeds 900000 to 900999 of `TestSimulation`.
