@@ -93,7 +93,7 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | The test of a held open was replaced | As strict. Without `PostponeOpen`, four tests of moves fail. |
 | `TestTimerInequalities` lost one inequality | Weaker. An idle stream's move can now outlast its host's wait, which [the promise check](promise-check.md#faults-that-remain) lists. |
 | `TestLevelHoldsBackSourcesThatNeverReturn`: 85% of the capacity, now 80% (d07be29) | Weaker, and not restored. The product now gives 84%, in exchange for failing no dial after a stall. The test is of this release. |
-| `TestLossOfOneTransitRouterDelaysNoLaterDial` dials after 15 s instead of 10 s (21842ba) | Weaker, and not restored. With both nearby routers lost, a dial at 10 s takes over 100 ms. Fewer route reviews keep the surviving controllers from saturating. The test is of this release. |
+| `TestLossOfOneTransitRouterDelaysNoLaterDial` dials after 15 s instead of 10 s (21842ba) | Weaker: with both nearby routers lost, a dial at 10 s took over 100 ms. Restored, by holding opens for 8 s instead of 10. |
 | `TestRevokedBindResetsStreamsAndReturns`: 5 s, now 32 s | Accepted. The backoff already reached 32 s in v0.3.0, and the old limit held only for its seed. |
 | `TestVanishedClientIsReset` and `TestVanishedClientLeavesNothing`: 30 s, now 50 s | Accepted. It applies only behind a dead or silent ingress, by design. The 30 s case remains, and a lower bound is new. |
 | `TestNoisySourcesShedOnlyThemselves` adds `RefusalTimeout` to its 100 ms, and `TestBurstOfOpensDelaysOnlyItsIdentity` one turn of 10 ms | Accepted. Both follow from the new shedding. |

@@ -7,7 +7,7 @@ import (
 )
 
 // lossNoticeTimeout is the time after a link's failure by which even a busy controller has announced the egresses that failed with it.
-const lossNoticeTimeout = 10 * time.Second
+const lossNoticeTimeout = 8 * time.Second
 
 // suspicion says that an entry's egresses may have failed with a link of this router. Until one of them
 // answers or the controllers have had time to say, early data waits for a probe, and the entry keeps its other route.

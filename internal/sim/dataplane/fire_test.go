@@ -329,7 +329,7 @@ func TestLossOfOneTransitRouterDelaysNoLaterDial(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFireScript(t)
 			f.crash(f.listRouters(lost...)...)
-			f.runFor(15 * time.Second)
+			f.runFor(10 * time.Second)
 			// A probe before the open would double the 80 ms of a route through the other region.
 			f.expectRequest(map[int]time.Duration{1: 15 * time.Millisecond, 2: 100 * time.Millisecond}[len(lost)])
 		})
