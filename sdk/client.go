@@ -10,19 +10,37 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/api/apiclient"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
+const shutdownPollInterval = 5 * time.Millisecond
+
 // Client is one identity's attachment to the network. It is safe for
 // concurrent use. While idle it has one goroutine for each router connection.
-type Client struct{ device *device.Client }
+type Client struct {
+	options clientOptions
+	// driver is the lock of machine and observed.
+	driver  *endpoint.Driver
+	machine *device.Machine
+	saver   *pki.Saver
+	// lifetime ends with Close, and bounds all background work.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// observed is closed once the login observer has returned for every login so far. It is nil before the first.
+	observed chan struct{}
+}
 
 // Stats counts what a Client has attempted, retries included.
 type Stats struct {
@@ -63,53 +81,90 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	if credentials.Role != pki.RoleIdentity {
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, cmp.Or(identityFile, credentials.Name), credentials.Role, pki.RoleIdentity)
 	}
-	settings := clientOptions{IdentityFile: identityFile, Network: transport.TCP{}, Logger: slog.New(slog.DiscardHandler)}
-	for _, option := range options {
-		option(&settings)
+	c := &Client{driver: endpoint.NewDriver(), options: clientOptions{network: transport.TCP{}}}
+	c.options.Config = device.Config{
+		IsSaved: identityFile != "", Clock: clock.System{}, Timers: c.driver.Timers(), Logger: slog.New(slog.DiscardHandler),
+		Random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Endpoint: endpoint.Config{Offload: c.driver.Offload, AfterInput: c.driver.AfterInput},
 	}
-	return &Client{device.NewClient(credentials, device.Options(settings))}, nil
+	for _, option := range options {
+		option(&c.options)
+	}
+	config := c.options.Config
+	config.Credentials = credentials
+	config.NeedsIDToken = c.options.idTokenSource != nil
+	if config.IsSaved {
+		config.KnownIndex = apiclient.LoadIndex(identityFile, credentials.ClusterID)
+	}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.saver = pki.NewSaver(identityFile, credentials, config.Logger)
+	c.machine = device.NewMachine(config, output{c})
+	return c, nil
+}
+
+// await starts an operation with the lock held, and returns the error that it passes to done.
+// If ctx ends first, the operation is canceled.
+func (c *Client) await(ctx context.Context, start func(now clock.Instant, done func(error)) device.Cancel) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var observed chan struct{}
+	outcome := make(chan error, 1)
+	c.driver.Lock()
+	cancel := start(c.driver.Now(), func(err error) {
+		observed = c.observed
+		outcome <- err
+	})
+	c.driver.Unlock()
+	select {
+	case err := <-outcome:
+		if observed != nil {
+			select {
+			case <-observed:
+			case <-ctx.Done():
+			}
+		}
+		return err
+	case <-ctx.Done():
+		c.driver.Run(func(now clock.Instant) { cancel(now, ctx.Err()) })
+		return <-outcome
+	}
 }
 
 // Name returns the identity's name.
-func (c *Client) Name() string { return c.device.Credentials().Name }
+func (c *Client) Name() string { return c.machine.Credentials().Name }
 
 // Connect returns once the client has a router connection and a session. Other
 // methods do this on demand.
-func (c *Client) Connect(ctx context.Context) error {
-	return c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
-		return machine.Connect(now, done)
-	})
-}
+func (c *Client) Connect(ctx context.Context) error { return c.await(ctx, c.machine.Connect) }
 
 // Reauthenticate discards the session and returns once it has a new one. Open
 // connections are unaffected, and concurrent dials wait for that one login.
 func (c *Client) Reauthenticate(ctx context.Context) error {
-	return c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
-		return machine.Reauthenticate(now, done)
-	})
+	return c.await(ctx, c.machine.Reauthenticate)
 }
 
 // Roam makes the named router the client's ingress, and moves the dialed
 // connections to it in the background without losing data.
 func (c *Client) Roam(ctx context.Context, routerName string) error {
-	return c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
-		return machine.Roam(now, routerName, done)
+	return c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+		return c.machine.Roam(now, routerName, done)
 	})
 }
 
 // Router returns the name of the router that new connections enter through,
 // or "" while the client is not connected.
 func (c *Client) Router() (name string) {
-	c.device.Run(func(_ clock.Instant, machine *device.Machine) { name = machine.Router() })
+	c.driver.Run(func(clock.Instant) { name = c.machine.Router() })
 	return name
 }
 
 // RouterAddresses returns the HOST:PORT of every router and controller that the client may connect to.
 func (c *Client) RouterAddresses() []string {
-	credentials := c.device.Credentials()
+	credentials := c.machine.Credentials()
 	addresses := slices.Clone(credentials.Controllers)
-	if controller := c.device.Controller(); controller != "" {
-		addresses = append(addresses, controller)
+	if c.options.controller != "" {
+		addresses = append(addresses, c.options.controller)
 	}
 	for _, router := range credentials.Routers {
 		addresses = append(addresses, router.Address)
@@ -120,18 +175,35 @@ func (c *Client) RouterAddresses() []string {
 
 // Stats returns the counters.
 func (c *Client) Stats() (stats Stats) {
-	c.device.Run(func(_ clock.Instant, machine *device.Machine) { stats = Stats(machine.Stats()) })
+	c.driver.Run(func(clock.Instant) { stats = Stats(c.machine.Stats()) })
 	return stats
 }
 
 // Close resets the open connections, closes the listeners and disconnects. It
 // does not wait for the network. Use Shutdown to deliver what closed connections have queued.
 func (c *Client) Close() error {
-	c.device.Close()
+	c.driver.Run(c.machine.Close)
+	c.cancel()
+	c.driver.Close()
+	c.saver.Close()
 	return nil
 }
 
 // Shutdown waits until the peers have acknowledged the data of every closed
 // connection, or until ctx ends, and then calls Close. It also reports the
 // closed connections that are reset while it waits.
-func (c *Client) Shutdown(ctx context.Context) error { return c.device.Shutdown(ctx) }
+func (c *Client) Shutdown(ctx context.Context) (err error) {
+	defer c.Close()
+	for {
+		var lingeringCount int
+		c.driver.Run(func(now clock.Instant) { lingeringCount, err = c.machine.CheckShutdown(now) })
+		if lingeringCount == 0 {
+			return err
+		}
+		select {
+		case <-time.After(shutdownPollInterval):
+		case <-ctx.Done():
+			return errors.Join(err, fmt.Errorf("deliver the queued data of connection_count=%d: %w", lingeringCount, ctx.Err()))
+		}
+	}
+}

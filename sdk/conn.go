@@ -13,8 +13,8 @@ import (
 // client. It implements net.Conn, has no goroutine, and holds no timer or buffer while idle.
 type Conn struct {
 	conn *endpoint.Conn
-	// client and channel are nil for an accepted connection.
-	client  *device.Client
+	// driver and channel are nil for an accepted connection.
+	driver  *endpoint.Driver
 	channel *device.Channel
 }
 
@@ -96,7 +96,7 @@ func (c *Conn) PeerAttributes() []string { return c.conn.PeerAttributes() }
 // has the zero Route.
 func (c *Conn) Route() (route Route) {
 	if c.channel != nil {
-		c.client.Run(func(clock.Instant, *device.Machine) { route = Route(c.channel.Route()) })
+		c.driver.Run(func(clock.Instant) { route = Route(c.channel.Route()) })
 	}
 	return route
 }

@@ -52,12 +52,12 @@ func WithOneRoute(ctx context.Context, isSecond bool) context.Context {
 
 func (c *Client) dial(ctx context.Context, request device.DialRequest) (*Conn, error) {
 	request.OnlyRoute, _ = ctx.Value(routeKey{}).(*protocol.Route)
-	conn := &Conn{client: c.device}
-	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
-		return machine.Dial(now, request, func(channel *device.Channel, err error) {
+	conn := &Conn{driver: c.driver}
+	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+		return c.machine.Dial(now, request, func(channel *device.Channel, err error) {
 			if err == nil {
 				conn.channel = channel
-				conn.conn = endpoint.NewConn(c.device.Driver(), channel.Stream())
+				conn.conn = endpoint.NewConn(c.driver, channel.Stream())
 			}
 			done(err)
 		})

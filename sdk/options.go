@@ -7,10 +7,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 )
 
-type clientOptions device.Options
+type clientOptions struct {
+	device.Config
+	controller string
+	network    Network
+	// These two may be nil. They are called without the lock.
+	idTokenSource func(context.Context) (string, error)
+	loginObserver func(Login)
+}
 
 // Option configures a Client.
 type Option func(*clientOptions)
@@ -24,7 +32,7 @@ func WithRouters(names ...string) Option {
 // WithController asks only the controller at address (HOST:PORT) for the
 // addresses of routers. An empty address means all known controllers.
 func WithController(address string) Option {
-	return func(o *clientOptions) { o.Controller = address }
+	return func(o *clientOptions) { o.controller = address }
 }
 
 // Network opens connections to routers and controllers.
@@ -35,7 +43,7 @@ type Network interface {
 
 // WithNetwork replaces TCP, which by default follows HTTPS_PROXY.
 func WithNetwork(network Network) Option {
-	return func(o *clientOptions) { o.Network = network }
+	return func(o *clientOptions) { o.network = network }
 }
 
 // WithLogger reports connections, bindings and background failures to logger.
@@ -46,7 +54,7 @@ func WithLogger(logger *slog.Logger) Option {
 // WithIDTokenSource supplies the OIDC ID token that a staff identity presents
 // at each login. An error from source fails that login as ErrUnauthenticated.
 func WithIDTokenSource(source func(context.Context) (string, error)) Option {
-	return func(o *clientOptions) { o.IDTokenSource = source }
+	return func(o *clientOptions) { o.idTokenSource = source }
 }
 
 // Login is the outcome of one login or refresh attempt.
@@ -65,7 +73,7 @@ type Login struct {
 // WithLoginObserver calls observer after every login attempt, background
 // refreshes included. Dials may wait for it, so it must not block.
 func WithLoginObserver(observer func(Login)) Option {
-	return func(o *clientOptions) { o.OnLogin = func(login device.Login) { observer(Login(login)) } }
+	return func(o *clientOptions) { o.loginObserver = observer }
 }
 
 // WithIngressCheck pings the ingress after interval of silence, while the client has a connection and another
@@ -78,19 +86,16 @@ func WithIngressCheck(interval time.Duration) Option {
 
 // WithMemoryLimit bounds the buffers of all connections together, in bytes. The default is 256 MiB.
 func WithMemoryLimit(limit int64) Option {
-	return func(o *clientOptions) { o.MemoryLimit = limit }
+	return func(o *clientOptions) { o.Endpoint.MemoryLimit = limit }
 }
 
 type listenOptions struct {
-	isUnhealthy      bool
-	instance         string
-	routerCount      int
-	acceptsDatagrams bool
-	isManual         bool
+	device.ListenOptions
+	isManual bool
 }
 
-func applyListenOptions(options []ListenOption) listenOptions {
-	settings := listenOptions{routerCount: 2}
+func newListenOptions(service string, options []ListenOption) listenOptions {
+	settings := listenOptions{ListenOptions: device.ListenOptions{Service: service, Network: endpoint.NetworkTCP, RouterCount: 2}}
 	for _, option := range options {
 		option(&settings)
 	}
@@ -103,17 +108,17 @@ type ListenOption func(*listenOptions)
 // WithInstance distinguishes several listeners of one identity and service in
 // the terminator records. Keep it stable across restarts.
 func WithInstance(instance string) ListenOption {
-	return func(o *listenOptions) { o.instance = instance }
+	return func(o *listenOptions) { o.Instance = instance }
 }
 
 // WithRouterCount binds through count routers instead of two.
 func WithRouterCount(count int) ListenOption {
-	return func(o *listenOptions) { o.routerCount = count }
+	return func(o *listenOptions) { o.RouterCount = count }
 }
 
 // WithDatagrams also accepts flows of datagrams, as connections whose Network is "udp".
 func WithDatagrams() ListenOption {
-	return func(o *listenOptions) { o.acceptsDatagrams = true }
+	return func(o *listenOptions) { o.Network = "" }
 }
 
 // WithManualAccept makes each client's dial wait for Conn.Confirm or Conn.Reject,
@@ -124,5 +129,5 @@ func WithManualAccept() ListenOption {
 
 // WithHealth sets what Listener.SetHealthy does, from the first bind on. The default is true.
 func WithHealth(isHealthy bool) ListenOption {
-	return func(options *listenOptions) { options.isUnhealthy = !isHealthy }
+	return func(options *listenOptions) { options.IsUnhealthy = !isHealthy }
 }

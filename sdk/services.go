@@ -30,8 +30,8 @@ type View struct {
 // returns that view.
 func (c *Client) Services(ctx context.Context) (View, error) {
 	var encoded device.View
-	err := c.device.Await(ctx, func(now clock.Instant, machine *device.Machine, done func(error)) device.Cancel {
-		return machine.Lookup(now, func(view device.View, err error) {
+	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
+		return c.machine.Lookup(now, func(view device.View, err error) {
 			encoded = view
 			done(err)
 		})
@@ -60,8 +60,8 @@ func decodeView(encoded device.View) (View, error) {
 func (c *Client) WatchServices(ctx context.Context) <-chan View {
 	newest := make(chan device.View, 1)
 	var stop func()
-	c.device.Run(func(now clock.Instant, machine *device.Machine) {
-		stop = machine.Watch(now, func(view device.View) {
+	c.driver.Run(func(now clock.Instant) {
+		stop = c.machine.Watch(now, func(view device.View) {
 			select {
 			case <-newest:
 			default:
@@ -72,7 +72,7 @@ func (c *Client) WatchServices(ctx context.Context) <-chan View {
 	views := make(chan View)
 	go func() {
 		defer close(views)
-		defer c.device.Run(func(clock.Instant, *device.Machine) { stop() })
+		defer c.driver.Run(func(clock.Instant) { stop() })
 		var next View
 		// output is nil while next has been delivered.
 		var output chan View
@@ -87,7 +87,7 @@ func (c *Client) WatchServices(ctx context.Context) <-chan View {
 				output = nil
 			case <-ctx.Done():
 				return
-			case <-c.device.Done():
+			case <-c.lifetime.Done():
 				return
 			}
 		}

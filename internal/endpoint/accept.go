@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"net"
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -12,6 +13,8 @@ import (
 // maxAcceptBacklog bounds an AcceptQueue. One identity gets at most half, which includes the streams that it has closed.
 const maxAcceptBacklog = 2 * DefaultStreamLimit
 
+var errListenerClosed = apierror.New(apierror.Rejected, "the listener is closed")
+
 // AcceptQueue hands a Listener's streams to blocking callers. Identities take turns, so one's backlog delays no other.
 type AcceptQueue struct {
 	driver *Driver
@@ -19,8 +22,7 @@ type AcceptQueue struct {
 	isManual bool
 	changed  *sync.Cond
 	conns    fairqueue.Queue[ids.Identity, *Conn]
-	// closeCause is nil until CloseLocked.
-	closeCause error
+	isClosed bool
 }
 
 // NewAcceptQueue returns an empty queue. Unless isManual is set, it confirms each stream as it arrives.
@@ -32,8 +34,8 @@ func NewAcceptQueue(driver *Driver, isManual bool) *AcceptQueue {
 func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
 	caller := incoming.Caller()
 	switch {
-	case q.closeCause != nil:
-		incoming.Fail(now, apierror.New(apierror.Rejected, "the listener is closed"))
+	case q.isClosed:
+		incoming.Fail(now, errListenerClosed)
 	case !q.conns.Push(now, caller.Identity, NewConn(q.driver, incoming), 1):
 		incoming.Fail(now, apierror.New(apierror.Overloaded, "the listener's backlog is full for identity=%q: count=%d total_count=%d limit=%d",
 			caller.Name(), q.conns.KeySize(caller.Identity), q.conns.Len(), maxAcceptBacklog))
@@ -45,11 +47,11 @@ func (q *AcceptQueue) Offer(now clock.Instant, incoming *Stream) {
 	}
 }
 
-// Accept returns the next stream, or the cause of CloseLocked. The caller must not hold the lock.
+// Accept returns the next stream, or net.ErrClosed. The caller must not hold the lock.
 func (q *AcceptQueue) Accept() (*Conn, error) {
 	q.driver.Lock()
 	defer q.driver.Unlock()
-	for q.closeCause == nil {
+	for !q.isClosed {
 		conn, isFound := q.conns.Pop()
 		if !isFound {
 			q.changed.Wait()
@@ -59,15 +61,12 @@ func (q *AcceptQueue) Accept() (*Conn, error) {
 			return conn, nil
 		}
 	}
-	return nil, q.closeCause
+	return nil, net.ErrClosed
 }
 
-// CloseLocked makes Accept return cause, and rejects or resets the queued streams. The caller holds the lock.
-func (q *AcceptQueue) CloseLocked(cause error) {
-	if q.closeCause != nil {
-		return
-	}
-	q.closeCause = cause
+// CloseLocked makes Accept fail, and rejects or resets the queued streams. The caller holds the lock.
+func (q *AcceptQueue) CloseLocked() {
+	q.isClosed = true
 	for conn, isFound := q.conns.Pop(); isFound; conn, isFound = q.conns.Pop() {
 		conn.stream.Abort(q.driver.now)
 	}

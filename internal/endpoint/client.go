@@ -358,8 +358,6 @@ func (c *clientEnd) getRoutes() *stream.Routes { return &c.target.routes }
 
 func (c *clientEnd) handleWrite(now clock.Instant) { c.owner.HandleWrite(now) }
 
-func (c *clientEnd) handleClose() {}
-
 func (c *clientEnd) handleOverdue(now clock.Instant) { c.owner.HandleOverdue(now) }
 
 // abort sends the reset once, because the ingress then closes the circuit reliably.

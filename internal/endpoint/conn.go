@@ -2,9 +2,7 @@ package endpoint
 
 import (
 	"net"
-	"os"
 	"sync"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 )
@@ -19,78 +17,31 @@ func (a Address) String() string { return string(a) }
 // Conn is a Stream with blocking calls. It implements net.Conn, has no goroutine,
 // and is safe for concurrent use. The caller must not hold the Driver's lock.
 type Conn struct {
-	driver *callerLock
+	monitor
 	stream *Stream
 	// writeMutex keeps concurrent writes from interleaving. Lock order: writeMutex, then driver.
 	writeMutex sync.Mutex
-	// deadlines is indexed by operation. An entry is clock.Never if there is none.
-	deadlines [2]clock.Instant
-	// blocked is nil unless a call waits.
-	blocked *blockedCalls
 	// done is nil until Done is called.
 	done         chan struct{}
 	isDoneClosed bool
-	isClosed     bool
 	// presentedMask marks the attributes that PeerAttributes has returned. See splitAttributes.
 	presentedMask uint32
 }
 
-// operation is a direction of a Conn.
-type operation uint8
-
-const (
-	reading operation = iota
-	writing
-)
-
-type blockedCalls struct {
-	// changed is indexed by operation.
-	changed [2]sync.Cond
-	count   int
-}
-
-var blockedCallsPool = sync.Pool{New: func() any { return &blockedCalls{} }}
-
-func (c *Conn) wake(direction operation) {
-	if c.blocked != nil {
-		c.blocked.changed[direction].Broadcast()
-	}
-}
-
-// wait releases the lock until wake or the deadline.
-func (c *Conn) wait(direction operation) {
-	if c.blocked == nil {
-		c.blocked = blockedCallsPool.Get().(*blockedCalls)
-		c.blocked.changed[reading].L = c.driver
-		c.blocked.changed[writing].L = c.driver
-	}
-	if deadline := c.deadlines[direction]; deadline != clock.Never {
-		timer := &clock.Timer{Fire: func(clock.Instant) { c.wake(direction) }}
-		c.driver.timers.Schedule(timer, deadline)
-		defer c.driver.timers.Cancel(timer)
-	}
-	c.blocked.count++
-	c.blocked.changed[direction].Wait()
-	if c.blocked.count--; c.blocked.count == 0 {
-		blockedCallsPool.Put(c.blocked)
-		c.blocked = nil
-	}
-}
-
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
 func NewConn(driver *Driver, source *Stream) *Conn {
-	conn := &Conn{driver: driver.getOrCreateCallerLock(source), stream: source, deadlines: [2]clock.Instant{clock.Never, clock.Never}}
+	conn := &Conn{monitor: newMonitor(driver.getOrCreateCallerLock(source)), stream: source}
 	source.SetObserver(conn)
 	return conn
 }
 
 // HandleChange implements Observer.
 func (c *Conn) HandleChange() {
-	if c.isClosed || c.stream.IsReadable() {
+	if c.stream.IsReadable() {
 		c.wake(reading)
 	}
 	status := c.stream.getStatus()
-	if c.isClosed || c.stream.HasEnded() || status.IsWriteClosed() || status.IsWritable() {
+	if c.stream.HasEnded() || status.IsWriteClosed() || status.IsWritable() {
 		c.wake(writing)
 	}
 	c.updateDone()
@@ -104,16 +55,6 @@ func (c *Conn) updateDone() {
 		c.isDoneClosed = true
 		close(c.done)
 	}
-}
-
-func (c *Conn) checkUsable(direction operation) error {
-	if c.isClosed {
-		return net.ErrClosed
-	}
-	if c.driver.now >= c.deadlines[direction] {
-		return os.ErrDeadlineExceeded
-	}
-	return nil
 }
 
 // waitReadable blocks until the stream is readable, and confirms it first.
@@ -174,7 +115,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 func (c *Conn) applyChange(change func(now clock.Instant) error) error {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	if c.isClosed {
+	if c.isClosed() {
 		return net.ErrClosed
 	}
 	defer c.HandleChange()
@@ -193,7 +134,7 @@ func (c *Conn) CloseWrite() error {
 // writes fail. It does not block: queued data is delivered in the background.
 func (c *Conn) Close() error {
 	return c.applyChange(func(now clock.Instant) error {
-		c.isClosed = true
+		c.close()
 		c.stream.Close(now)
 		return nil
 	})
@@ -268,29 +209,4 @@ func (c *Conn) LocalAddr() net.Addr {
 func (c *Conn) RemoteAddr() net.Addr {
 	_, remote := c.stream.side.getNames()
 	return Address(remote)
-}
-
-// SetDeadline implements net.Conn.
-func (c *Conn) SetDeadline(deadline time.Time) error {
-	return c.storeDeadline(deadline, reading, writing)
-}
-
-// SetReadDeadline implements net.Conn.
-func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	return c.storeDeadline(deadline, reading)
-}
-
-// SetWriteDeadline implements net.Conn.
-func (c *Conn) SetWriteDeadline(deadline time.Time) error {
-	return c.storeDeadline(deadline, writing)
-}
-
-func (c *Conn) storeDeadline(deadline time.Time, directions ...operation) error {
-	return c.applyChange(func(clock.Instant) error {
-		for _, direction := range directions {
-			c.deadlines[direction] = c.driver.ConvertDeadline(deadline)
-			c.wake(direction)
-		}
-		return nil
-	})
 }

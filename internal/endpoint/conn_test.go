@@ -131,11 +131,23 @@ func TestAcceptEnds(t *testing.T) {
 	n := newLiveNetwork(t, true)
 	client := n.dialConn(DialOptions{})
 	n.queue.driver.Lock()
-	n.queue.CloseLocked(net.ErrClosed)
+	n.queue.CloseLocked()
 	n.queue.driver.Unlock()
 	<-client.Done()
 	if _, err := n.queue.Accept(); !errors.Is(err, net.ErrClosed) || !client.stream.IsRefused() {
 		t.Errorf("error = %v, the client has %v", err, client.Err())
+	}
+}
+
+// A flow that has waited for its turn reaches the queue after the listener's close.
+func TestClosedPacketQueueRefusesFlow(t *testing.T) {
+	n := newNetwork(t, 1, Config{})
+	queue := NewPacketQueue(NewDriver())
+	n.accept = queue.Offer
+	queue.CloseLocked()
+	client := n.dial(DialOptions{Network: NetworkUDP})
+	if n.run(time.Second); !client.IsRefused() || n.listener.StreamCount() != 0 {
+		t.Errorf("is_refused=%t stream_count=%d, expected a refusal and no stream", client.IsRefused(), n.listener.StreamCount())
 	}
 }
 

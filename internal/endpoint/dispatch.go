@@ -143,7 +143,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 		l.closeCircuit(header, errUnknownStream)
 		return
 	}
-	if err := l.checkOpen(now, source, number); err != nil {
+	if err := l.checkOpen(now, source, number, getNetwork(incoming.Has(stream.FlagPacketFlow))); err != nil {
 		l.answerOpen(header, source.sealRefusal(number, err))
 		return
 	}
@@ -167,7 +167,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 }
 
 // checkOpen records number, and returns an error unless its stream may be created.
-func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32) error {
+func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32, network string) error {
 	if source.seen.Contains(number) {
 		if source.refusal != nil && number == source.refusal.number {
 			return source.refusal.cause
@@ -184,6 +184,9 @@ func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32) 
 	}
 	if err != nil {
 		return err
+	}
+	if expected := cmp.Or(l.config.Network, network); network != expected {
+		return apierror.New(apierror.Rejected, "the host accepts network=%s, not %s", expected, network)
 	}
 	return l.checkCapacity(source.account, source.caller)
 }

@@ -79,6 +79,13 @@ func (d *Driver) Unlock() {
 	}
 }
 
+// Run calls function with the lock held.
+func (d *Driver) Run(function func(now clock.Instant)) {
+	d.Lock()
+	defer d.Unlock()
+	function(d.now)
+}
+
 func (d *Driver) fireTimers() {
 	d.Lock()
 	defer d.Unlock()

@@ -8,6 +8,7 @@ package endpoint
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -76,6 +77,12 @@ type Endpoint struct {
 	attributeTimer  clock.Timer
 	// keyRefreshAt is the earliest time of the next Config.RefreshKeys.
 	keyRefreshAt clock.Instant
+
+	// lingeringCount counts the streams that are closed and have not ended.
+	lingeringCount int
+	// closeErrors grows only while isShuttingDown.
+	isShuttingDown bool
+	closeErrors    []error
 }
 
 // New returns an Endpoint whose Trust is not yet valid.
@@ -90,6 +97,13 @@ func New(config Config) *Endpoint {
 
 // Trust returns the endpoint's cluster time and signing keys, which its owner keeps current.
 func (e *Endpoint) Trust() *secure.Trust { return e.trust }
+
+// CheckShutdown counts the closed streams that have not ended. It returns the
+// failures, since its first call, of closed streams whose data was not acknowledged.
+func (e *Endpoint) CheckShutdown() (lingeringCount int, err error) {
+	e.isShuttingDown = true
+	return e.lingeringCount, errors.Join(e.closeErrors...)
+}
 
 func (e *Endpoint) requestKeyRefresh(now clock.Instant) {
 	if e.config.RefreshKeys != nil && now >= e.keyRefreshAt {

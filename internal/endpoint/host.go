@@ -163,8 +163,6 @@ func (h *hostEnd) getRoutes() *stream.Routes { return &h.association.routes }
 
 func (h *hostEnd) handleWrite(clock.Instant) {}
 
-func (h *hostEnd) handleClose() { h.listener.lingeringCount++ }
-
 // handleOverdue asks for a new path once a probe on each known one has failed.
 func (h *hostEnd) handleOverdue(now clock.Instant) {
 	if h.association != nil && h.active != nil && h.activate().PingCount() > 1 && !h.association.routes.IsProvenSince(h.activate().SilentSince()) {
@@ -189,8 +187,5 @@ func (h *hostEnd) abort(now clock.Instant, cause error) {
 
 func (h *hostEnd) handleEnd(now clock.Instant, _ error) {
 	h.active.expiresAt = clock.Never
-	if h.getStatus().IsClosed() {
-		h.listener.lingeringCount--
-	}
 	h.listener.retireStream(now, h)
 }

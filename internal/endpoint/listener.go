@@ -30,8 +30,6 @@ type ListenerOutput interface {
 	SendRouted(router ids.Router, flow protocol.Flow, flags protocol.Flags, header, body []byte)
 	// RequestPath sends request to router. Its reply goes to HandlePathReply. It must not call the Listener.
 	RequestPath(router ids.Router, request *wirev1.PathRequest)
-	// HandleStreamEnd is called once for each stream that Accept has got.
-	HandleStreamEnd(now clock.Instant, ended *Stream)
 	// HandleDrained reports that no stream is left after Drain.
 	HandleDrained(now clock.Instant)
 }
@@ -39,6 +37,8 @@ type ListenerOutput interface {
 // ListenerConfig describes a Listener.
 type ListenerConfig struct {
 	Service string
+	// Network, if set, is the only one whose streams are accepted.
+	Network string
 	Output  ListenerOutput
 	// Accept gets each new stream, which awaits Confirm or Reject.
 	Accept func(now clock.Instant, incoming *Stream)
@@ -69,8 +69,6 @@ type Listener struct {
 	streams    table[secure.StreamID, hostEnd]
 	openCount  int
 	endedQueue fifo.Queue[endedStream]
-	// lingeringCount counts the streams for which IsLingering is true.
-	lingeringCount int
 	// sweepTimer is scheduled while either queue has an entry.
 	sweepTimer clock.Timer
 
@@ -139,9 +137,6 @@ func (l *Listener) SetRouters(now clock.Instant, routers []ids.Router) {
 
 // StreamCount returns the streams that have not ended.
 func (l *Listener) StreamCount() int { return l.openCount }
-
-// CountLingering returns the streams for which IsLingering is true.
-func (l *Listener) CountLingering() int { return l.lingeringCount }
 
 // SetRefusal refuses new streams with cause, or accepts them again if that is nil.
 func (l *Listener) SetRefusal(cause error) { l.refusal = cause }
@@ -246,7 +241,6 @@ func (l *Listener) retireStream(now clock.Instant, host *hostEnd) {
 	if l.endedQueue.Len() > maxEndedCount {
 		l.removeStream(l.endedQueue.Pop().host)
 	}
-	l.config.Output.HandleStreamEnd(now, &host.Stream)
 	if l.isDraining && !l.isClosed && l.openCount == 0 {
 		l.config.Output.HandleDrained(now)
 	}

@@ -233,8 +233,6 @@ func (n *network) RequestPath(ids.Router, *wirev1.PathRequest) {
 	n.schedule(30*time.Millisecond, func() { n.listener.HandlePathReply(n.now, reply) })
 }
 
-func (n *network) HandleStreamEnd(clock.Instant, *Stream) {}
-
 func (n *network) HandleDrained(clock.Instant) { n.isDrained = true }
 
 // dial is a client's stream with the part of its device and its ingress.

@@ -11,9 +11,7 @@ import (
 func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
 	go func() {
 		work()
-		d.Lock()
-		defer d.Unlock()
-		done(d.now)
+		d.Run(done)
 	}()
 }
 

@@ -73,8 +73,6 @@ type side interface {
 	handleOverdue(now clock.Instant)
 	// handleWrite precedes the output of data or of its end.
 	handleWrite(now clock.Instant)
-	// handleClose is called once, when Close leaves a stream lingering.
-	handleClose()
 	// abort stops the machine and tells the peer.
 	abort(now clock.Instant, cause error)
 	// handleEnd is called once. cause is nil for a stream that completed.
@@ -212,6 +210,12 @@ func (s *Stream) end(now clock.Instant, cause error) {
 	if !s.IsAccepted() {
 		s.activate().DiscardInput()
 	}
+	if e := s.side.getEndpoint(); s.getStatus().IsClosed() {
+		e.lingeringCount--
+		if e.isShuttingDown && cause != nil && !s.getStatus().IsDelivered() {
+			e.closeErrors = append(e.closeErrors, fmt.Errorf("deliver queued data to %s: %w", s.PeerName(), s.Err()))
+		}
+	}
 	s.key.Evict()
 	s.notifyObserver()
 	s.side.handleEnd(now, cause)
@@ -304,14 +308,16 @@ func (s *Stream) Close(now clock.Instant) {
 	case !s.getStatus().IsClosed():
 		s.side.handleWrite(now)
 		s.activate().Close(now)
-		s.side.handleClose()
+		s.side.getEndpoint().lingeringCount++
 	}
 	s.update(now)
 }
 
 // Network returns NetworkTCP or NetworkUDP.
-func (s *Stream) Network() string {
-	if s.isPacketFlow() {
+func (s *Stream) Network() string { return getNetwork(s.isPacketFlow()) }
+
+func getNetwork(isPacketFlow bool) string {
+	if isPacketFlow {
 		return NetworkUDP
 	}
 	return NetworkTCP
@@ -345,19 +351,10 @@ func (s *Stream) Err() error {
 	return s.getFailure()
 }
 
-// IsLingering reports whether Close was called and the stream has not yet ended.
-func (s *Stream) IsLingering() bool { return s.getStatus().IsClosed() && !s.HasEnded() }
-
-// RequestImmediateAck makes a lingering stream end as soon as it can.
+// RequestImmediateAck makes the stream end as soon as it can, if it is closed.
 func (s *Stream) RequestImmediateAck(now clock.Instant) {
-	s.activate().RequestImmediateAck(now)
-	s.update(now)
-}
-
-// CloseError returns why a stream was reset after Close with data still unacknowledged, or nil.
-func (s *Stream) CloseError() error {
-	if !s.getStatus().IsClosed() || s.getStatus().IsDelivered() {
-		return nil
+	if s.getStatus().IsClosed() {
+		s.activate().RequestImmediateAck(now)
+		s.update(now)
 	}
-	return s.Err()
 }

@@ -215,7 +215,6 @@ func (c *Channel) HandleEnd(now clock.Instant, err error) {
 		}
 	}
 	c.remote.removeStream(c)
-	m.recordStreamEnd(c.stream)
 	if d := c.dial; d != nil {
 		c.dial = nil
 		d.handleFailure(now, err)

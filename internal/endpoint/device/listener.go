@@ -25,8 +25,9 @@ type ListenOptions struct {
 	RouterCount int
 	// IsUnhealthy is the state until the first SetHealthy.
 	IsUnhealthy bool
-	// Accept receives each verified stream, as in endpoint.ListenerConfig.
-	Accept func(now clock.Instant, stream *endpoint.Stream)
+	// Network and Accept are as in endpoint.ListenerConfig.
+	Network string
+	Accept  func(now clock.Instant, stream *endpoint.Stream)
 	// OnFinish, if set, is called when the listener has ended for good.
 	OnFinish func()
 }
@@ -101,7 +102,7 @@ func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Li
 
 func (l *Listener) createEndpoint() error {
 	m := l.machine
-	created, err := m.endpoint.Listen(endpoint.ListenerConfig{Service: l.options.Service, Output: l, Accept: l.options.Accept})
+	created, err := m.endpoint.Listen(endpoint.ListenerConfig{Service: l.options.Service, Network: l.options.Network, Output: l, Accept: l.options.Accept})
 	if err != nil {
 		return err
 	}
@@ -304,11 +305,6 @@ func (l *Listener) RequestPath(router ids.Router, path *wirev1.PathRequest) {
 			asking.HandlePathReply(now, reply.GetPath())
 		}
 	})
-}
-
-// HandleStreamEnd implements endpoint.ListenerOutput.
-func (l *Listener) HandleStreamEnd(_ clock.Instant, stream *endpoint.Stream) {
-	l.machine.recordStreamEnd(stream)
 }
 
 // HandleDrained implements endpoint.ListenerOutput.

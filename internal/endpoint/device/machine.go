@@ -1,7 +1,7 @@
 // Package device holds everything between a device and its routers: the choice
 // of routers, the session, dials, bindings, lookups and the certificate.
 //
-// Machine is sans-I/O and deterministic. Client is its shell, with the sockets
+// Machine is sans-I/O and deterministic. sdk.Client is its shell, with the sockets
 // and the blocking calls. Package endpoint handles what two endpoints say to each other.
 package device
 
@@ -106,9 +106,6 @@ type Machine struct {
 	activeTargets ordered.Map[string, *target]
 	movingRemotes ordered.Map[*remote, *remote]
 	listeners     listenerSet
-	// closeErrors grows only while isShuttingDown.
-	isShuttingDown bool
-	closeErrors    []error
 	// headerBuffer is scratch space for one protocol.ChannelHeader.
 	headerBuffer [24]byte
 }
@@ -220,26 +217,12 @@ func (m *Machine) findAttachment(id ids.Router) *Attachment {
 	return nil
 }
 
-// CheckShutdown counts the closed streams whose data is not yet acknowledged, and
-// returns the failures of such streams since its first call.
-func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, failures []error) {
-	m.isShuttingDown = true
+// CheckShutdown is endpoint.Endpoint.CheckShutdown, and makes the closed streams end as soon as they can.
+func (m *Machine) CheckShutdown(now clock.Instant) (lingeringCount int, err error) {
 	for _, channel := range m.listChannels() {
-		if channel.stream.IsLingering() {
-			channel.stream.RequestImmediateAck(now)
-			lingeringCount++
-		}
+		channel.stream.RequestImmediateAck(now)
 	}
-	for _, listener := range m.listeners.Values() {
-		lingeringCount += listener.endpoint.CountLingering()
-	}
-	return lingeringCount, m.closeErrors
-}
-
-func (m *Machine) recordStreamEnd(stream *endpoint.Stream) {
-	if m.isShuttingDown && stream.CloseError() != nil {
-		m.closeErrors = append(m.closeErrors, fmt.Errorf("deliver queued data to %s: %w", stream.PeerName(), stream.CloseError()))
-	}
+	return m.endpoint.CheckShutdown()
 }
 
 // listChannels returns the dialed streams that have not ended.

@@ -158,8 +158,6 @@ func (h *Host) Close() {
 // callController runs handle with the lock held.
 func (h *Host) callController(request *wirev1.RouterMessage, handle func(now clock.Instant, reply *wirev1.ControllerMessage)) {
 	h.options.Router.Call(request, func(reply *wirev1.ControllerMessage) {
-		h.driver.Lock()
-		defer h.driver.Unlock()
-		handle(h.driver.Now(), reply)
+		h.driver.Run(func(now clock.Instant) { handle(now, reply) })
 	})
 }

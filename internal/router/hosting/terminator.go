@@ -169,8 +169,5 @@ func (t *terminator) RequestPath(_ ids.Router, request *wirev1.PathRequest) {
 	})
 }
 
-// HandleStreamEnd implements endpoint.ListenerOutput.
-func (t *terminator) HandleStreamEnd(clock.Instant, *endpoint.Stream) {}
-
 // HandleDrained implements endpoint.ListenerOutput.
 func (t *terminator) HandleDrained(now clock.Instant) { t.close(now, net.ErrClosed) }

@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
-// device runs a device.Machine as device.Client does, and implements its Output.
+// device runs a device.Machine as sdk.Client does, and implements its Output.
 type device struct {
 	*process
 	id          ids.Identity

@@ -86,6 +86,11 @@ func DialTLS(ctx context.Context, network Dialer, address string, config *tls.Co
 	if err != nil {
 		return nil, err
 	}
+	return StartTLS(ctx, conn, address, config)
+}
+
+// StartTLS is DialTLS on a connection to address, which it closes on failure.
+func StartTLS(ctx context.Context, conn net.Conn, address string, config *tls.Config) (*tls.Conn, error) {
 	secured, err := runHandshake(ctx, conn, detectOldServer(config), tls.Client)
 	if err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)

@@ -1,15 +1,11 @@
-package device
+package endpoint
 
 import (
 	"fmt"
 	"net"
-	"os"
-	"sync"
-	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 )
@@ -17,52 +13,47 @@ import (
 // PacketQueue joins a listener's flows of datagrams into the reading and
 // writing half of a net.PacketConn. It has no goroutine.
 type PacketQueue struct {
-	// driver is the lock of every other field.
-	driver  *endpoint.Driver
-	changed *sync.Cond
-	flows   ordered.Map[*FlowAddress, *FlowAddress]
-	// readable holds the flows that have a datagram or have ended, in the order in which to serve them.
+	monitor
+	flows ordered.Map[*FlowAddress, *FlowAddress]
+	// readable holds the flows that have a datagram or have ended, in the order in which to serve them. Only ReadFrom reads them.
 	readable   fifo.Queue[*FlowAddress]
 	lastNumber uint64
-	// readDeadline and writeDeadline are clock.Never if there is none. timer fires at readDeadline.
-	readDeadline, writeDeadline clock.Instant
-	timer                       clock.Timer
-	isClosed                    bool
 }
 
 // FlowAddress names one flow of one client. It implements net.Addr.
 type FlowAddress struct {
 	queue  *PacketQueue
-	stream *endpoint.Stream
+	stream *Stream
 	name   string
 	// isQueued says that queue.readable holds the flow.
 	isQueued bool
 }
 
 // Network returns "holdfast".
-func (*FlowAddress) Network() string { return endpoint.Address("").Network() }
+func (*FlowAddress) Network() string { return Address("").Network() }
 
 // String returns the client's verified identity name, a colon and the number of the flow.
 func (f *FlowAddress) String() string { return f.name }
 
-// HandleChange implements endpoint.Observer.
+// HandleChange implements Observer.
 func (f *FlowAddress) HandleChange() {
 	if !f.isQueued && f.stream.IsReadable() && f.queue.flows.Has(f) {
 		f.isQueued = true
 		f.queue.readable.Push(f)
-		f.queue.changed.Signal()
+		f.queue.wake(reading)
 	}
 }
 
 // NewPacketQueue returns a queue with no flows.
-func NewPacketQueue(driver *endpoint.Driver) *PacketQueue {
-	q := &PacketQueue{driver: driver, changed: sync.NewCond(driver), readDeadline: clock.Never, writeDeadline: clock.Never}
-	q.timer.Fire = func(clock.Instant) { q.changed.Broadcast() }
-	return q
+func NewPacketQueue(driver *Driver) *PacketQueue {
+	return &PacketQueue{monitor: newMonitor(&callerLock{Driver: driver})}
 }
 
 // Offer accepts a flow. The caller holds the lock.
-func (q *PacketQueue) Offer(now clock.Instant, incoming *endpoint.Stream) {
+func (q *PacketQueue) Offer(now clock.Instant, incoming *Stream) {
+	if q.isClosed() {
+		incoming.Fail(now, errListenerClosed)
+	}
 	if incoming.Confirm(now) != nil {
 		return
 	}
@@ -75,13 +66,11 @@ func (q *PacketQueue) Offer(now clock.Instant, incoming *endpoint.Stream) {
 
 // CloseLocked ends every flow. The caller holds the lock.
 func (q *PacketQueue) CloseLocked() {
-	q.isClosed = true
+	q.close()
 	q.readable = fifo.Queue[*FlowAddress]{}
 	for _, flow := range q.flows.CloneValues() {
 		q.closeFlow(flow)
 	}
-	q.driver.Timers().Cancel(&q.timer)
-	q.changed.Broadcast()
 }
 
 func (q *PacketQueue) closeFlow(flow *FlowAddress) {
@@ -89,33 +78,19 @@ func (q *PacketQueue) closeFlow(flow *FlowAddress) {
 	flow.stream.Close(q.driver.Now())
 }
 
-func (q *PacketQueue) checkUsable(deadline clock.Instant) error {
-	if q.isClosed {
-		return net.ErrClosed
-	}
-	if q.driver.Now() >= deadline {
-		return os.ErrDeadlineExceeded
-	}
-	return nil
-}
-
 // ReadFrom returns one datagram, cut to fit buffer. Flows take turns.
 func (q *PacketQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	q.driver.Lock()
 	defer q.driver.Unlock()
 	for {
-		if err := q.checkUsable(q.readDeadline); err != nil {
+		if err := q.checkUsable(reading); err != nil {
 			return 0, nil, err
 		}
 		if q.readable.IsEmpty() {
-			q.changed.Wait()
+			q.wait(reading)
 			continue
 		}
 		flow := q.readable.Pop()
-		if !flow.stream.IsReadable() {
-			flow.isQueued = false
-			continue
-		}
 		size, err := flow.stream.Read(q.driver.Now(), buffer)
 		flow.isQueued = false
 		if err != nil {
@@ -136,36 +111,11 @@ func (q *PacketQueue) WriteTo(data []byte, address net.Addr) (int, error) {
 	}
 	q.driver.Lock()
 	defer q.driver.Unlock()
-	if err := q.checkUsable(q.writeDeadline); err != nil {
+	if err := q.checkUsable(writing); err != nil {
 		return 0, err
 	}
 	if !q.flows.Has(flow) || flow.stream.HasEnded() {
 		return len(data), nil
 	}
 	return flow.stream.Write(q.driver.Now(), data)
-}
-
-// SetDeadline implements net.PacketConn.
-func (q *PacketQueue) SetDeadline(deadline time.Time) error {
-	if err := q.SetReadDeadline(deadline); err != nil {
-		return err
-	}
-	return q.SetWriteDeadline(deadline)
-}
-
-// SetReadDeadline implements net.PacketConn.
-func (q *PacketQueue) SetReadDeadline(deadline time.Time) error {
-	q.driver.Lock()
-	defer q.driver.Unlock()
-	q.readDeadline = q.driver.ConvertDeadline(deadline)
-	q.driver.Timers().Schedule(&q.timer, q.readDeadline)
-	return q.checkUsable(clock.Never)
-}
-
-// SetWriteDeadline implements net.PacketConn.
-func (q *PacketQueue) SetWriteDeadline(deadline time.Time) error {
-	q.driver.Lock()
-	defer q.driver.Unlock()
-	q.writeDeadline = q.driver.ConvertDeadline(deadline)
-	return q.checkUsable(clock.Never)
 }
