@@ -43,6 +43,7 @@ type reader struct {
 	clockOffset, lastArrival time.Duration
 }
 
+// Read returns all the frames that have arrived, as TCP does. Otherwise a reader that falls behind would pay for each write of its peer.
 func (c *conn) Read(buffer []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
@@ -62,27 +63,29 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			readBuffers.Put(borrowed)
 		}
 	}()
-	for {
+	for readCount := 0; ; {
+		hasPayload, hasHeader := r.remaining > 0 && len(input) > 0, r.remaining == 0 && len(input) >= headerSize
 		switch {
-		case r.remaining > 0 && len(input) > 0:
-			if err := c.waitForArrival(); err != nil {
+		case hasHeader:
+			if err := c.parseHeader(input); err != nil {
 				return 0, err
 			}
-			count := min(len(buffer), len(input), r.remaining)
+			input = input[headerSize:]
+		case readCount > 0 && (!hasPayload || readCount == len(buffer) || !c.hasArrived()):
+			return readCount, nil
+		case hasPayload:
+			if err := c.waitForArrival(); err != nil {
+				return readCount, err
+			}
+			count := min(len(buffer)-readCount, len(input), r.remaining)
 			if line := c.line.Load(); line != nil {
 				var err error
 				if count, err = c.waitForTurn(line, line.downstream, &r.turn, count, &c.readDeadline); err != nil {
 					return 0, err
 				}
 			}
-			copy(buffer, input[:count])
+			readCount += copy(buffer[readCount:], input[:count])
 			input, r.remaining = input[count:], r.remaining-count
-			return count, nil
-		case r.remaining == 0 && len(input) >= headerSize:
-			if err := c.parseHeader(input); err != nil {
-				return 0, err
-			}
-			input = input[headerSize:]
 		case r.socketError != nil:
 			if silence := c.findImminentSilence(); silence != nil {
 				return 0, c.waitForReset(silence)
@@ -162,6 +165,12 @@ func (c *conn) parseHeader(header []byte) error {
 	c.refreshView(&r.view, now)
 	r.due = stamp + r.clockOffset + r.view.inbound.drawDelay(r.remaining, minRetransmitTimeout, &r.random)
 	return nil
+}
+
+// hasArrived reports whether the current frame can be read with no wait.
+func (c *conn) hasArrived() bool {
+	r := &c.reader
+	return c.line.Load() == nil && r.view.silence == nil && !r.view.paused && !r.view.inbound.blocked && c.network.fabric.now() >= r.due
 }
 
 // waitForArrival returns nil once the current frame has crossed the path.

@@ -218,7 +218,8 @@ func (c *Conn) prepareRead() {
 		c.requestWrite(&r.batch)
 		c.mutex.Unlock()
 	}
-	if len(r.batch.conns) > 0 {
+	// A yield lasts a whole pass over the input, so one for each record would leave a link as little as one device gets.
+	if len(r.batch.conns) > 0 && !c.socket.hasMoreInput {
 		c.yielder.Yield()
 	}
 	r.batch.Flush()

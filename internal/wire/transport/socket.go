@@ -44,6 +44,8 @@ type socket struct {
 	unread []byte
 	// readSize is the capacity for the next read.
 	readSize int
+	// hasMoreInput says that the last read without descriptor filled the small buffer of TLS.
+	hasMoreInput bool
 
 	// mutex guards unflushed, because TLS also writes from its Read. It is a leaf in every lock order.
 	mutex     sync.Mutex
@@ -75,7 +77,7 @@ func (s *socket) Read(output []byte) (int, error) {
 		s.owner.prepareRead()
 		if s.descriptor == nil {
 			size, err := s.Conn.Read(output)
-			if size > 0 {
+			if s.hasMoreInput = size == len(output); size > 0 {
 				s.recordReceipt(size)
 			}
 			return size, err
