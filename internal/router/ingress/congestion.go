@@ -23,6 +23,8 @@ const (
 	answeredScoreShare = 0.75
 	congestedScore     = 4
 	maxScore           = congestedScore + 15
+	// scoreStepInterval bounds how fast answers lower a congested score, since the effect of more opens shows late.
+	scoreStepInterval = lateOpenMargin / 4
 	// maxHostDelay bounds what a host's own line may add to the round trip of its routes.
 	maxHostDelay = time.Second
 	// scoreHalfLife lets a score end where no open follows.
@@ -49,7 +51,11 @@ func (s *congestionScore) computeScore(now clock.Instant) float64 {
 }
 
 func (s *congestionScore) recordAnswer(now clock.Instant) {
-	if s.score, s.updatedAt = s.computeScore(now)*answeredScoreShare, now; s.score < 0.1 {
+	share := answeredScoreShare
+	if s.score > congestedScore {
+		share = math.Pow(share, min(1, now.Sub(s.updatedAt).Seconds()/scoreStepInterval.Seconds()))
+	}
+	if s.score, s.updatedAt = s.computeScore(now)*share, now; s.score < 0.1 {
 		s.score = 0
 	}
 }
