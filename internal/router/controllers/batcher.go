@@ -15,6 +15,9 @@ const (
 	maxPendingBatches = 2
 	// passBurst is the number of passes that need not keep BatchOptions.Interval.
 	passBurst = 5
+	// Each heartbeat asks for minOptionalCount optional items, and for one more of each optionalDivisor that wait.
+	minOptionalCount = 3
+	optionalDivisor  = 128
 )
 
 // BatchOptions says how to ask the controllers about one kind of cached answer.
@@ -44,11 +47,11 @@ type BatchOptions[Item comparable] struct {
 type Batcher[Item comparable] struct {
 	BatchOptions[Item]
 	pool *Pool
-	// queued waits for timer or for room in the window, and deferred for a better informed controller.
-	queued, deferred ordered.Map[Item, Item]
-	timer            clock.Timer
-	pendingCount     int
-	backoff          liveness.Backoff
+	// queued waits for timer or for room in the window, deferred for a better informed controller, and optional for its turn.
+	queued, deferred, optional ordered.Map[Item, Item]
+	timer                      clock.Timer
+	pendingCount               int
+	backoff                    liveness.Backoff
 	// isBlocked says that items which were due did not fit in the window. Others wait for timer.
 	isBlocked bool
 	// retryAt is the end of the backoff after a failure.
@@ -62,6 +65,7 @@ func NewBatcher[Item comparable](pool *Pool, options BatchOptions[Item]) *Batche
 	b := &Batcher[Item]{BatchOptions: options, pool: pool, nextPassAt: -clock.Instant(passBurst * options.Interval), backoff: liveness.Backoff{Min: 100 * time.Millisecond, Max: time.Second}}
 	b.timer.Fire = b.sendBatches
 	pool.RunAtHeartbeat(b.queueDeferred)
+	pool.RunAtHeartbeat(b.queueOptional)
 	return b
 }
 
@@ -74,10 +78,23 @@ func (b *Batcher[Item]) Add(item Item, deadline clock.Instant) {
 // Defer asks for item at the next heartbeat at which a controller knows of every revocation heard so far.
 func (b *Batcher[Item]) Defer(item Item) { b.deferred.Set(item, item) }
 
+// AddOptional asks for an item that works and may have become better. A few are drawn at each heartbeat, so that
+// a single change takes effect at once, and traffic moves gradually to a region that has returned.
+func (b *Batcher[Item]) AddOptional(item Item) { b.optional.Set(item, item) }
+
+func (b *Batcher[Item]) queueOptional(now clock.Instant) {
+	for count := minOptionalCount + b.optional.Len()/optionalDivisor; count > 0 && b.optional.Len() > 0 && b.pendingCount == 0; count-- {
+		item := b.optional.Values()[b.pool.Random.IntN(b.optional.Len())]
+		b.optional.Delete(item)
+		b.Add(item, now)
+	}
+}
+
 // Remove forgets item.
 func (b *Batcher[Item]) Remove(item Item) {
 	b.queued.Delete(item)
 	b.deferred.Delete(item)
+	b.optional.Delete(item)
 }
 
 func (b *Batcher[Item]) queueDeferred(now clock.Instant) {

@@ -68,9 +68,9 @@ type Ingress struct {
 	probeCredit  probeCredit
 	// avoidedRouters holds the hints for the next RouteRequest.
 	avoidedRouters ordered.Map[ids.Router, uint32]
-	// linksSettleAt is when every controller knows of the link that was last announced.
-	linksSettleAt clock.Instant
-	direct        directLinks
+	// newLinksAt is when a controller last announced a new link, and linkUpAt when one of this router's came up or changed its length.
+	newLinksAt, linkUpAt clock.Instant
+	direct               directLinks
 
 	sessionChecks  *controllers.Batcher[*Client]
 	routeRefreshes *controllers.Batcher[*routeEntry]
@@ -117,10 +117,8 @@ func (t *Ingress) sweep(now clock.Instant) {
 	}
 	for _, entry := range t.routeEntries.Values() {
 		t.announceEntry(now, entry)
-		// A controller that was late with news of a link has left the entry without one of its egresses.
-		isLate := !entry.isComplete() && now.Sub(t.linksSettleAt) < protocol.AuditInterval
-		if isLate || entry.hasDetour() && now.Sub(t.linksSettleAt) < sweepInterval || t.takeOverestimates(entry) {
-			t.routeRefreshes.Add(entry, now)
+		if now.Sub(max(t.newLinksAt, t.linkUpAt)) < protocol.AuditInterval && t.areLinksStable(now) && (!entry.isComplete() || entry.hasDetour()) && entry.isNeeded() {
+			t.routeRefreshes.AddOptional(entry)
 		}
 	}
 }

@@ -26,8 +26,6 @@ type route struct {
 	// path has length 0 if the route does not exist.
 	path      protocol.Path
 	roundTrip time.Duration
-	// linkRoundTrip is what this router measured on the first link when roundTrip was stored.
-	linkRoundTrip time.Duration
 	// receivedAt is when a frame last arrived on the route.
 	receivedAt clock.Instant
 	probe      routeProbe
@@ -66,7 +64,7 @@ type routeEntry struct {
 	isUnannounced  bool
 	nextAnnounceAt clock.Instant
 	suspicion
-	// leastRoundTrips is the least sum of both round trips that the entry has had, or 0.
+	// leastRoundTrips is the least sum of both round trips that the entry has had with this router's present links, or 0.
 	leastRoundTrips time.Duration
 }
 
@@ -100,7 +98,7 @@ func (e *routeEntry) isImprovedBy(received []*wirev1.Route) bool {
 	return false
 }
 
-// hasDetour reports whether the entry's routes are slower than they have been.
+// hasDetour reports whether the entry's routes are slower than they have been, or predate a link.
 func (e *routeEntry) hasDetour() bool { return e.sumRoundTrips() > e.leastRoundTrips+answerMargin/4 }
 
 // isNeeded is false while every listener of the entry has lost its egresses, or is unlisted and has no circuit.
@@ -189,9 +187,9 @@ func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, w
 	for _, received := range entries {
 		t.direct.storeAddresses(received.Routes)
 		entry := t.routeEntries.Get(routeKey{ids.Router(received.Key.GetFirst()), ids.Router(received.Key.GetSecond())})
-		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil) || entry.isImprovedBy(received.Routes)) {
+		if entry != nil && (wasRequested || !entry.isComplete() || now < max(entry.routes[0].downUntil, entry.routes[1].downUntil) || t.areLinksStable(now) && entry.isImprovedBy(received.Routes)) {
 			t.replaceRoutes(now, entry, received.Routes)
-			if sum := entry.sumRoundTrips(); entry.isComplete() && (entry.leastRoundTrips == 0 || sum < entry.leastRoundTrips) {
+			if sum := entry.sumRoundTrips(); entry.isComplete() && t.areLinksStable(now) && (entry.leastRoundTrips == 0 || sum < entry.leastRoundTrips) {
 				entry.leastRoundTrips = sum
 			}
 			// A hint may name a healthy router, and so leave the controller no disjoint pair until it expires.
@@ -199,7 +197,7 @@ func (t *Ingress) storeRoutes(now clock.Instant, entries []*wirev1.RouteEntry, w
 				t.routeRefreshes.Add(entry, now.Add(protocol.HeartbeatInterval))
 			}
 			// The news of a link may have overtaken this answer, or come from another controller.
-			if !entry.isComplete() && now < t.linksSettleAt {
+			if !entry.isComplete() && now.Sub(t.newLinksAt) < protocol.HeartbeatInterval {
 				t.routeRefreshes.Add(entry, now.Add(protocol.ReportInterval/2))
 			}
 		}
@@ -223,9 +221,8 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 			isKept[index] = true
 			entry.routes[index].isDraining = candidate.IsDraining
 			entry.routes[index].roundTrip = time.Duration(candidate.RoundTripUs) * time.Microsecond
-			entry.routes[index].linkRoundTrip = t.findFirstLinkRoundTrip(path)
 		} else {
-			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, linkRoundTrip: t.findFirstLinkRoundTrip(path), isDraining: candidate.IsDraining})
+			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, isDraining: candidate.IsDraining})
 		}
 	}
 	if len(added) == 0 {
@@ -258,26 +255,8 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 	t.handleRouteChange(now, entry, hasFailure)
 }
 
-// findFirstLinkRoundTrip returns 0 unless path has a first link that is up.
-func (t *Ingress) findFirstLinkRoundTrip(path protocol.Path) time.Duration {
-	if path.Len() < 2 {
-		return 0
-	}
-	roundTrip, _ := t.links.FindRoundTrip(path.At(1))
-	return roundTrip
-}
-
-// takeOverestimates reports, once, whether a route's first link has become much faster. A link that comes
-// up together with many others is first measured behind their handshakes.
-func (t *Ingress) takeOverestimates(entry *routeEntry) (hasOverestimate bool) {
-	for index := range entry.routes {
-		stored := &entry.routes[index]
-		if current := t.findFirstLinkRoundTrip(stored.path); current != 0 && stored.linkRoundTrip > current+answerMargin/4 {
-			stored.linkRoundTrip, hasOverestimate = current, true
-		}
-	}
-	return hasOverestimate
-}
+// areLinksStable reports whether routes that work may be replaced. A router that has just started is busy with its neighbors' handshakes.
+func (t *Ingress) areLinksStable(now clock.Instant) bool { return now.Sub(t.linkUpAt) >= downTime }
 
 func (t *Ingress) handleRouteChange(now clock.Instant, entry *routeEntry, shouldAnnounce bool) {
 	entry.isUnannounced = entry.isUnannounced || shouldAnnounce
@@ -368,6 +347,10 @@ func (t *Ingress) failHop(now clock.Instant, hop protocol.Hop) {
 func (t *Ingress) HandleLinkState(now clock.Instant, state *wirev1.LinkState) {
 	hop := protocol.Hop{From: t.Self, To: ids.Router(state.PeerId)}
 	if state.Up {
+		t.linkUpAt = now
+		for _, entry := range t.routeEntries.Values() {
+			entry.leastRoundTrips = 0
+		}
 		for _, watch := range t.watches.Values() {
 			for _, unreachable := range watch.unreachable {
 				if !unreachable.isOffline() {
@@ -408,7 +391,7 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 		})
 	}
 	if changes.HasNewLinks {
-		t.linksSettleAt = now.Add(protocol.HeartbeatInterval)
+		t.newLinksAt = now
 		for _, entry := range t.routeEntries.Values() {
 			isDraining := entry.routes[0].isDraining || entry.routes[1].isDraining
 			if !entry.isComplete() || isDraining || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {

@@ -43,7 +43,7 @@ type service struct {
 	// announcedDigest is the last presence digest that a controller announced, at announcedAt.
 	announcedDigest uint64
 	announcedAt     clock.Instant
-	// isOutdated says that a listener was announced which the ticket lacks. The next dial refreshes it.
+	// isOutdated says that a listener was announced which the ticket lacks. It is refreshed while it is in use.
 	isOutdated bool
 	// isIncomplete says that the last answer's controller does not hear an egress of some listener.
 	isIncomplete bool
@@ -85,8 +85,6 @@ type ticketCache struct {
 	byID      ordered.Map[ids.Service, *service]
 	byName    map[string]*service
 	refreshes *controllers.Batcher[*service]
-	// unconfirmed holds the tickets that lacked an announced listener, until an answer matches the announcement.
-	unconfirmed ordered.Map[*service, *service]
 	// uncachedChangeAt is when a controller last announced the listeners of a service that byID lacked.
 	uncachedChangeAt clock.Instant
 	// nowMs is the last readTimeMs, which precedes each use of a ticket. It spares each listener a reading of the clock.
@@ -101,7 +99,6 @@ func newTicketCache(pool *controllers.Pool, listeners listenerTable) *ticketCach
 		IsOvertaken:  (*service).isOvertaken,
 		IsIncomplete: c.isIncomplete,
 	})
-	pool.RunAtHeartbeat(c.retryUnconfirmed)
 	return c
 }
 
@@ -139,9 +136,12 @@ func (c *ticketCache) retain(now clock.Instant, serviceIDs []uint32, shouldPrefe
 // recordDial follows each use of cached by a device.
 func (c *ticketCache) recordDial(now clock.Instant, cached *service) {
 	cached.dialedAt = now
-	if cached.isOutdated {
-		cached.isOutdated = false
-		c.refreshes.Add(cached, now)
+	c.setOutdated(now, cached, cached.isOutdated)
+}
+
+func (c *ticketCache) setOutdated(now clock.Instant, cached *service, isOutdated bool) {
+	if cached.isOutdated = isOutdated; isOutdated && cached.isInUse(now) {
+		c.refreshes.AddOptional(cached)
 	}
 }
 
@@ -213,7 +213,8 @@ func (c *ticketCache) store(now clock.Instant, cached *service, answer *ticketAn
 	cached.refreshMs = nowMs + lifetimeMs/4 + c.pool.Random.Int64N(1+lifetimeMs/5)
 	cached.minNextExpiryMs = answer.ExpiryMs + lifetimeMs/10
 	cached.presenceDigest = answer.PresenceDigest
-	cached.isOutdated = false
+	// The controller may have answered before it noticed what another has announced.
+	c.setOutdated(now, cached, cached.isOutdated && answer.PresenceDigest != cached.announcedDigest && now.Sub(cached.announcedAt) < announcementTimeout)
 	c.listeners.mergeListeners(now, cached, answer)
 	if c.pool.IsOutdatedAnswer(answer.index) {
 		c.refreshes.Defer(cached)
@@ -222,7 +223,7 @@ func (c *ticketCache) store(now clock.Instant, cached *service, answer *ticketAn
 
 // applyPresence asks for no ticket that keeps a usable listener, unless it is in use and lacks a new one.
 func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.ServiceChange) {
-	var outdated []*service
+	var unusable []*service
 	for _, change := range changes {
 		cached := c.byID.Get(ids.Service(change.ServiceId))
 		if cached == nil {
@@ -231,30 +232,12 @@ func (c *ticketCache) applyPresence(now clock.Instant, changes []*wirev1.Service
 		}
 		cached.announcedDigest, cached.announcedAt = change.PresenceDigest, now
 		isUsable, hasNews := c.listeners.applyAnnouncement(now, cached, change)
-		if hasNews {
-			c.unconfirmed.Set(cached, cached)
-		}
-		switch {
-		case cached.presenceDigest == change.PresenceDigest && !hasNews:
-		case !isUsable || hasNews && cached.isInUse(now):
-			outdated = append(outdated, cached)
-		case hasNews:
-			cached.isOutdated = true
+		c.setOutdated(now, cached, hasNews)
+		if !isUsable && (hasNews || cached.presenceDigest != change.PresenceDigest) {
+			unusable = append(unusable, cached)
 		}
 	}
-	c.refreshAll(now, now, outdated)
-}
-
-// retryUnconfirmed covers a controller that answered before it noticed the loss of a router, when no other seemed to know more.
-func (c *ticketCache) retryUnconfirmed(now clock.Instant) {
-	for _, cached := range c.unconfirmed.CloneValues() {
-		switch age := now.Sub(cached.announcedAt); {
-		case cached.presenceDigest == cached.announcedDigest || age >= announcementTimeout:
-			c.unconfirmed.Delete(cached)
-		case age >= protocol.HeartbeatInterval/2 && cached.isInUse(now):
-			c.refreshes.Add(cached, now)
-		}
-	}
+	c.refreshAll(now, now, unusable)
 }
 
 // recheck asks again for the tickets that changes may have revoked. Its lists are ascending.
