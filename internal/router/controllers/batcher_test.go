@@ -57,3 +57,27 @@ func TestIntervalBoundsRequestsAfterBurst(t *testing.T) {
 		t.Errorf("request_count = %d for %d items in 11 s, expected at most %d for %d", requestCount, askedCount, passBurst+11, itemCount)
 	}
 }
+
+func TestOptionalItemsAreAskedForGradually(t *testing.T) {
+	w := newWorld(t)
+	askedCount := 0
+	batcher := NewBatcher(w.pool, BatchOptions[int]{
+		MaxSize: 1000,
+		IsLive:  func(int) bool { return true },
+		NewRequest: func(items []int) *wirev1.RouterMessage {
+			askedCount += len(items)
+			return &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Routes{Routes: &wirev1.RouteRequest{}}}
+		},
+		HandleReply: func(clock.Instant, []int, *wirev1.RouterMessage, *wirev1.ControllerMessage) uint64 { return 10 },
+	})
+	const itemCount = 100
+	for item := range itemCount {
+		batcher.AddOptional(item)
+	}
+	if w.runFor(3 * time.Second); askedCount == 0 || askedCount > itemCount/10 {
+		t.Errorf("asked_count = %d after 3 s, expected 1 to %d", askedCount, itemCount/10)
+	}
+	if w.runFor(time.Minute); askedCount != itemCount {
+		t.Errorf("asked_count = %d after a minute, expected %d", askedCount, itemCount)
+	}
+}

@@ -31,6 +31,7 @@ func TestLateOpensOfSeveralIdentitiesAndHostsThrottleAllListeners(t *testing.T) 
 			t.Errorf("%s: excess=%.1f for another listener, expected is_throttled=%t", name, excess, testCase.isExpected)
 		}
 		for range 6 {
+			now = now.Add(scoreStepInterval)
 			ingress.recordOpenAnswer(now, &circuit{listener: other, openedAt: now.Add(-time.Millisecond)})
 		}
 		if excess := ingress.computeExcess(now, other); excess > 0 {
