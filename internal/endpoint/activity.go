@@ -54,10 +54,10 @@ func (s *Stream) deactivate() {
 	activityPool.Put(released)
 }
 
-// getStatus answers queries without restoring the machine.
-func (s *Stream) getStatus() stream.Status {
+// getStatus returns a machine for predicates only, without restoring that of an idle stream.
+func (s *Stream) getStatus() *stream.Machine {
 	if s.active == nil {
-		return &s.idle
+		return stream.Idle
 	}
 	return &s.active.machine
 }

@@ -68,7 +68,6 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 	found := l.associations.Get(key)
 	if found == nil {
 		found = &association{associationKey: key, listener: l}
-		found.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}
 		found.timer.Fire = found.handleTimer
 		found.recordContact(now)
 		found.scheduleAudit(now)
@@ -81,7 +80,7 @@ func (l *Listener) getOrCreateAssociation(now clock.Instant, header *protocol.He
 func (a *association) recordContact(now clock.Instant) {
 	a.isLost = false
 	a.expiresAt = now.Add(protocol.AuditTimeout)
-	a.pathBackoff.Reset()
+	a.pathBackoff = liveness.Backoff{Min: minPathRequestDelay, Max: maxPathRequestDelay}
 }
 
 // learnRoutes records the paths of an authentic frame, and returns the route on which it arrived.
@@ -140,14 +139,13 @@ func (a *association) updateBusyStreams(now clock.Instant) {
 		return
 	}
 	a.isUpdateQueued = true
-	a.listener.endpoint.runInSteps(now, func(now clock.Instant) (hasMore bool) {
+	a.listener.endpoint.runLater(now, func(now clock.Instant) {
 		a.isUpdateQueued = false
 		a.visitStreams(now, func(now clock.Instant, host *hostEnd) {
 			if host.hasDeadline() {
 				host.update(now)
 			}
 		})
-		return false
 	})
 }
 

@@ -16,10 +16,8 @@ import (
 )
 
 const (
-	// MaxEarlyDataSize bounds DialOptions.EarlyData of a byte stream.
+	// MaxEarlyDataSize bounds DialOptions.EarlyData.
 	MaxEarlyDataSize = 256 << 10
-	// MaxEarlyDatagramSize bounds DialOptions.EarlyData of a flow. It fits in an open beside the largest token.
-	MaxEarlyDatagramSize = 8 << 10
 	// clientSilenceLimit is how long a client's probes may stay unanswered.
 	clientSilenceLimit = time.Minute
 )
@@ -39,7 +37,7 @@ type Owner interface {
 	HandleEnd(now clock.Instant, err error)
 }
 
-// DialOptions describes a new stream.
+// DialOptions describes a new stream, within MaxEarlyDataSize and stream.MaxDestinationSize.
 type DialOptions struct {
 	// Listener is a result of Trust.VerifyListener.
 	Listener *wirev1.ListenerStatement
@@ -48,24 +46,8 @@ type DialOptions struct {
 	// Network is NetworkTCP, NetworkUDP, or empty for NetworkTCP.
 	Network     string
 	Destination string
-	// EarlyData travels with the open. On a flow it is one datagram.
+	// EarlyData travels with the open. A flow has none.
 	EarlyData []byte
-}
-
-func (o *DialOptions) validate() error {
-	earlyDataLimit := MaxEarlyDataSize
-	if o.Network == NetworkUDP {
-		earlyDataLimit = MaxEarlyDatagramSize
-	}
-	switch {
-	case o.Network != "" && o.Network != NetworkTCP && o.Network != NetworkUDP:
-		return apierror.New(apierror.InvalidArgument, "network=%q, expected %q or %q", o.Network, NetworkTCP, NetworkUDP)
-	case len(o.Destination) > stream.MaxDestinationSize:
-		return apierror.New(apierror.InvalidArgument, "destination is too long: size=%d limit=%d", len(o.Destination), stream.MaxDestinationSize)
-	case len(o.EarlyData) > earlyDataLimit:
-		return apierror.New(apierror.InvalidArgument, "early data is too large: size=%d limit=%d", len(o.EarlyData), earlyDataLimit)
-	}
-	return nil
 }
 
 // target is what a client's streams to one listener share.
@@ -92,11 +74,7 @@ type clientEnd struct {
 }
 
 type dialState struct {
-	session *secure.ClientSession
-	// datagram travels in each open of a flow.
-	datagram []byte
-	// hasKey says that Stream.key is derived, which needs a complete handshake.
-	hasKey    bool
+	session   *secure.ClientSession
 	isRefused bool
 }
 
@@ -116,9 +94,6 @@ func (e *Endpoint) SetToken(token string) {
 // Dial returns a stream that sends nothing before Attach. The error is
 // REJECTED for an expired statement, and UNKNOWN_KEY if Trust is not valid.
 func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
-	if err := options.validate(); err != nil {
-		return nil, err
-	}
 	verifier, err := e.trust.NewVerifier()
 	if err != nil {
 		return nil, err
@@ -135,11 +110,7 @@ func (e *Endpoint) Dial(options DialOptions, owner Owner) (*Stream, error) {
 	client := &clientEnd{owner: owner, target: chosen, dial: &dialState{session: chosen.session}}
 	client.initialize(client, false, options.Network == NetworkUDP, options.Destination)
 	client.id = secure.StreamID{Session: chosen.session.ID, Number: chosen.streamCount}
-	if options.Network == NetworkUDP {
-		client.dial.datagram = bytes.Clone(options.EarlyData)
-	} else {
-		client.activate().Preload(options.EarlyData)
-	}
+	client.activate().Preload(options.EarlyData)
 	return &client.Stream, nil
 }
 
@@ -258,14 +229,13 @@ func (c *clientEnd) handleData(now clock.Instant, route stream.Route, flags prot
 
 // prepareKey reports whether the handshake is complete, and derives the stream's key if so.
 func (c *clientEnd) prepareKey() bool {
-	if c.dial == nil || c.dial.hasKey {
+	if c.dial == nil || c.key != (secure.StreamKey{}) {
 		return true
 	}
 	if c.dial.session.Hello() != nil {
 		return false
 	}
 	c.key = c.dial.session.DeriveKey(c.id.Number)
-	c.dial.hasKey = true
 	return true
 }
 
@@ -295,7 +265,7 @@ func (c *clientEnd) handleRefusal(now clock.Instant, envelope *secure.Envelope) 
 func (c *clientEnd) ComputeOpenOverhead() int {
 	overhead := secure.MaxEnvelopeOverhead + stream.MaxHeaderSize
 	if c.dial != nil {
-		overhead += len(c.dial.session.Hello()) + len(c.Destination()) + len(c.dial.datagram)
+		overhead += len(c.dial.session.Hello()) + len(c.Destination())
 	}
 	return overhead
 }
@@ -337,10 +307,6 @@ func (c *clientEnd) describeDial(open *stream.Segment) {
 	open.Destination = c.Destination()
 	if c.isPacketFlow() {
 		open.Flags |= stream.FlagPacketFlow
-	}
-	if len(c.dial.datagram) > 0 {
-		open.Flags |= stream.FlagDatagram
-		open.Payload = c.dial.datagram
 	}
 }
 

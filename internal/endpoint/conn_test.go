@@ -110,9 +110,9 @@ func TestCompleteInputSurvivesReset(t *testing.T) {
 }
 
 func TestFlowKeepsBoundaries(t *testing.T) {
-	client, host := newLiveNetwork(t, false).connectConns(DialOptions{Network: NetworkUDP, EarlyData: []byte("a")})
+	client, host := newLiveNetwork(t, false).connectConns(DialOptions{Network: NetworkUDP})
 	sizes := []int{1, 0, 65507, 3}
-	for _, size := range sizes[1:] {
+	for _, size := range sizes {
 		must(client.Write(make([]byte, size)))
 	}
 	_ = client.Close()

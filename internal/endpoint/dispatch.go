@@ -76,9 +76,10 @@ func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, heade
 	if !isLabeledWith(header, host.caller) || !host.openSegment(workspace, envelope, &incoming) {
 		return
 	}
-	isNewest := host.getStatus().IsNewest(incoming.Counter)
+	isNewest := host.activate().IsNewest(incoming.Counter)
 	isMoving := envelope.IsOpen() && l.findStream(header) != host
 	if isMoving && (!isNewest || l.findStream(header) != nil) {
+		host.update(now)
 		return
 	}
 	owner := host.association
@@ -88,11 +89,6 @@ func (l *Listener) deliverSegment(now clock.Instant, flags protocol.Flags, heade
 	route := owner.learnRoutes(now, header, isNewest)
 	if isMoving {
 		host.attach(now, owner, route, header, &incoming)
-	}
-	if envelope.IsOpen() && incoming.Has(stream.FlagDatagram) {
-		// Each open of a flow repeats the datagram that the first one delivered.
-		incoming.Flags &^= stream.FlagDatagram
-		incoming.Payload = nil
 	}
 	host.receive(now, route, flags, &incoming)
 	host.update(now)
@@ -107,7 +103,7 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	}
 	if host := l.streams.get(envelope.Stream); host != nil {
 		// The second copy of the first open brings nothing new, so it is not decrypted.
-		if isSecondCopy := envelope.Counter == 1 && host.getStatus().IsNewest(2); !isSecondCopy {
+		if isSecondCopy := envelope.Counter == 1 && (host.active == nil || host.active.machine.IsNewest(2)); !isSecondCopy {
 			l.deliverSegment(now, flags, header, host, &envelope)
 		}
 		return

@@ -196,10 +196,7 @@ func (h *handshake) applyOpens(now clock.Instant, opens []heldOpen) {
 		open := &opens[index]
 		switch {
 		case index == stepSize:
-			l.endpoint.runInSteps(now, func(now clock.Instant) (hasMore bool) {
-				h.applyOpens(now, opens[stepSize:])
-				return false
-			})
+			l.endpoint.runLater(now, func(now clock.Instant) { h.applyOpens(now, opens[stepSize:]) })
 			return
 		case h.isFirstAuthentic:
 			h.isFirstAuthentic = false

@@ -51,10 +51,11 @@ func TestReplayedOpenDeliversNothing(t *testing.T) {
 	} {
 		n := newNetwork(t, 1, Config{})
 		frames := n.capture()
-		for _, network := range []string{NetworkTCP, NetworkUDP} {
-			client, _ := n.connect(DialOptions{Network: network, EarlyData: []byte("print")})
-			client.Close(n.now)
-		}
+		client, _ := n.connect(DialOptions{EarlyData: []byte("print")})
+		client.Close(n.now)
+		flow, _ := n.connect(DialOptions{Network: NetworkUDP})
+		must(flow.Write(n.now, []byte("print")))
+		flow.Close(n.now)
 		n.run(time.Second)
 		prepare(n)
 		for _, frame := range *frames {

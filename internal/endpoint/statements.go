@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -60,9 +61,12 @@ func (l *Listener) applyStatements(now clock.Instant, message *wirev1.CircuitMes
 }
 
 func (l *Listener) applyServiceStatement(encoded []byte) error {
-	statement, err := l.endpoint.trust.VerifyService(encoded, func(claimed *wirev1.ServiceStatement) bool {
-		return ids.Service(claimed.ServiceId) == l.service && (claimed.Index > l.ranges.GetIndex() || claimed.ExpiryMs > l.ranges.GetExpiryMs())
-	})
+	claimed := new(wirev1.ServiceStatement)
+	isOwn := secure.ParseUnverified(encoded, claimed) && ids.Service(claimed.ServiceId) == l.service
+	if !isOwn || (claimed.Index <= l.ranges.GetIndex() && claimed.ExpiryMs <= l.ranges.GetExpiryMs()) {
+		return nil
+	}
+	statement, err := secure.VerifyStatement(l.endpoint.trust, encoded, token.VerifyServiceStatement)
 	if statement != nil {
 		l.AdoptRanges(statement)
 	}
@@ -76,9 +80,11 @@ type attributeLoss struct {
 }
 
 func (e *Endpoint) applyAttributeStatement(now clock.Instant, encoded []byte) error {
-	statement, err := e.trust.VerifyAttributes(encoded, func(claimed *wirev1.AttributeStatement) bool {
-		return claimed.Index > e.attributeLosses[ids.Identity(claimed.IdentityId)].statement.GetIndex()
-	})
+	claimed := new(wirev1.AttributeStatement)
+	if !secure.ParseUnverified(encoded, claimed) || claimed.Index <= e.attributeLosses[ids.Identity(claimed.IdentityId)].statement.GetIndex() {
+		return nil
+	}
+	statement, err := secure.VerifyStatement(e.trust, encoded, token.VerifyAttributeStatement)
 	if statement == nil {
 		return err
 	}

@@ -11,15 +11,9 @@ import (
 // The rest follows in timers that are due at once, between which a Driver releases its lock.
 const stepSize = 128
 
-// runInSteps calls step from a timer that is due at once, until step returns false.
-func (e *Endpoint) runInSteps(now clock.Instant, step func(now clock.Instant) (hasMore bool)) {
-	timer := &clock.Timer{}
-	timer.Fire = func(now clock.Instant) {
-		if step(now) {
-			e.config.Timers.Schedule(timer, now)
-		}
-	}
-	e.config.Timers.Schedule(timer, now)
+// runLater calls step from a timer that is due at once.
+func (e *Endpoint) runLater(now clock.Instant, step func(now clock.Instant)) {
+	e.config.Timers.Schedule(&clock.Timer{Fire: step}, now)
 }
 
 // visitInSteps passes the values of entries to visit, batchSize at a time and the first batch before it returns.
@@ -29,15 +23,15 @@ func visitInSteps[Key comparable, Value any](
 	e *Endpoint, now clock.Instant, entries *ordered.Map[Key, Value], batchSize int, visit func(now clock.Instant, batch []Value),
 ) {
 	start := entries.Len()
-	step := func(now clock.Instant) (hasMore bool) {
+	var step func(now clock.Instant)
+	step = func(now clock.Instant) {
 		end := min(start, entries.Len())
-		start = max(0, end-batchSize)
-		if end > 0 {
+		if start = max(0, end-batchSize); end > 0 {
 			visit(now, slices.Clone(entries.Values()[start:end]))
 		}
-		return start > 0
+		if start > 0 {
+			e.runLater(now, step)
+		}
 	}
-	if step(now) {
-		e.runInSteps(now, step)
-	}
+	step(now)
 }

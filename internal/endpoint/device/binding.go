@@ -18,6 +18,7 @@ import (
 type binding struct {
 	listener   *Listener
 	attachment *Attachment
+	id         ids.Binding
 	// isBound says that the router forwards frames. isWithdrawn says that it
 	// offers no terminator, and only carries the streams that it has.
 	isBound, isWithdrawn bool
@@ -35,7 +36,7 @@ type binding struct {
 func (l *Listener) maintainBinding(now clock.Instant, a *Attachment, b *binding) *binding {
 	m := l.machine
 	if b == nil {
-		b = &binding{listener: l, attachment: a, isWithdrawn: true}
+		b = &binding{listener: l, attachment: a, id: l.id, isWithdrawn: true}
 		l.bindings = append(l.bindings, b)
 	}
 	if b.isWithdrawn {
@@ -84,7 +85,7 @@ func (b *binding) sendBind(now clock.Instant) {
 		b.retry.isPending = false
 		if err == nil && !isNeeded {
 			// An Unbind that precedes the reply has no effect.
-			a.sendUnbind(ids.Binding(bind.Binding), !isCurrent)
+			b.sendUnbind(&wirev1.Unbind{IsFinished: !isCurrent})
 		}
 	})
 }
@@ -97,7 +98,7 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 		l.recordRevocation(err)
 	} else if err = l.acceptStatement(now, reply); isDenial(err) {
 		b.isBound = false
-		a.sendUnbind(l.id, false)
+		b.sendUnbind(&wirev1.Unbind{})
 	}
 	previous := b.retry.err
 	b.retry.finish(m, now, err)
@@ -106,7 +107,7 @@ func (b *binding) handleReply(now clock.Instant, reply *wirev1.BindReply, serial
 			m.config.Logger.Info("bound service", "service", l.options.Service, "router", a.router.Name)
 		}
 		if l.isDraining {
-			b.announceDraining()
+			b.sendUnbind(&wirev1.Unbind{IsDraining: true})
 		}
 		b.isBound = true
 		b.tokenSerial = serial
@@ -186,20 +187,17 @@ func (b *binding) handleUnbound(now clock.Instant, message *apiv1.Error) {
 	}
 }
 
-func (a *Attachment) sendUnbind(id ids.Binding, isFinished bool) {
-	if a.state == stateReady {
-		unbind := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: &wirev1.Unbind{Binding: uint64(id), IsFinished: isFinished}}}
-		flags := protocol.FlagUrgent
-		if isFinished {
-			// The streams' last segments go first.
-			flags = protocol.FlagBackground
-		}
-		a.conn.SendMessage(protocol.Flow{}, flags, unbind)
+// sendUnbind completes unbind and sends it.
+func (b *binding) sendUnbind(unbind *wirev1.Unbind) {
+	unbind.Binding = uint64(b.id)
+	flags := protocol.FlagUrgent
+	if unbind.IsFinished {
+		// The streams' last segments go first.
+		flags = protocol.FlagBackground
 	}
-}
-
-func (b *binding) announceDraining() {
-	b.attachment.sendMessage(&wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: &wirev1.Unbind{Binding: uint64(b.listener.id), IsDraining: true}}})
+	if a := b.attachment; a.state == stateReady {
+		a.conn.SendMessage(protocol.Flow{}, flags, &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Unbind{Unbind: unbind}})
+	}
 }
 
 // withdraw removes the terminator, and lets the connection close.
@@ -208,6 +206,6 @@ func (b *binding) withdraw() {
 		b.isWithdrawn = true
 		b.isBindOvertaken = true
 		b.attachment.bindingCount--
-		b.attachment.sendUnbind(b.listener.id, false)
+		b.sendUnbind(&wirev1.Unbind{})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -70,6 +71,9 @@ func (r *DialRequest) validate() error {
 	}
 	if len(r.EarlyData) > endpoint.MaxEarlyDataSize {
 		return apierror.New(apierror.InvalidArgument, "early data size=%d exceeds limit=%d", len(r.EarlyData), endpoint.MaxEarlyDataSize)
+	}
+	if len(r.Destination) > stream.MaxDestinationSize {
+		return apierror.New(apierror.InvalidArgument, "destination is too long: size=%d limit=%d", len(r.Destination), stream.MaxDestinationSize)
 	}
 	return validateServiceName(r.Service)
 }

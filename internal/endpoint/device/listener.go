@@ -42,8 +42,6 @@ type Listener struct {
 	id       ids.Binding
 	proof    []byte
 	bindings []*binding
-	// routers is the last argument of endpoint.SetRouters.
-	routers []ids.Router
 	// index is that of the newest bind.
 	index uint64
 
@@ -58,9 +56,8 @@ type Listener struct {
 	// isDraining is set by Close, at closedAt.
 	isDraining bool
 	closedAt   clock.Instant
-	// isChanged says that the listener awaits reconcile. timer sets it at the listener's next deadline.
-	isChanged bool
-	timer     clock.Timer
+	// timer runs reconcile.
+	timer clock.Timer
 }
 
 // Listen calls done once the service is bound through at least one router.
@@ -87,7 +84,7 @@ func (m *Machine) Listen(now clock.Instant, options ListenOptions, done func(*Li
 		// A host needs several routers, so it tries a forbidden one again sooner than a client does.
 		r.forbidden.backgroundAt = min(r.forbidden.backgroundAt, now.Add(lingerTime))
 	}
-	l.timer.Fire = l.invalidate
+	l.timer.Fire = l.reconcile
 	m.listeners.add(l)
 	m.start(now)
 	m.selection.sortRouters()
@@ -108,7 +105,6 @@ func (l *Listener) createEndpoint() error {
 	}
 	credentials := m.Credentials()
 	l.endpoint = created
-	l.routers = nil
 	l.index = 0
 	l.id = created.Binding()
 	l.updateRefusal()
@@ -214,7 +210,7 @@ func (l *Listener) reconcileBindings(now clock.Instant) {
 func (l *Listener) removeBinding(now clock.Instant, a *Attachment) {
 	l.bindings = slices.DeleteFunc(l.bindings, func(b *binding) bool { return b.attachment == a })
 	l.updateRouters(now)
-	l.markChanged()
+	l.invalidate(now)
 }
 
 // updateRouters tells the endpoint which routers carry frames. Silent ones are left out while another answers.
@@ -226,10 +222,7 @@ func (l *Listener) updateRouters(now clock.Instant) {
 			routers = append(routers, b.attachment.routerID)
 		}
 	}
-	if !slices.Equal(routers, l.routers) {
-		l.routers = slices.Clone(routers)
-		l.endpoint.SetRouters(now, l.routers)
-	}
+	l.endpoint.SetRouters(now, routers)
 }
 
 func (l *Listener) reportStart(result *Listener, err error) {
@@ -255,7 +248,7 @@ func (l *Listener) Close(now clock.Instant) {
 	l.isDraining = true
 	l.closedAt = now
 	for _, b := range l.bindings {
-		b.announceDraining()
+		b.sendUnbind(&wirev1.Unbind{IsDraining: true})
 	}
 	l.endpoint.Drain(now)
 }
@@ -265,7 +258,7 @@ func (l *Listener) closeEndpoint(now clock.Instant, cause error) {
 	l.endpoint.Close(now, cause)
 	for _, b := range l.bindings {
 		b.withdraw()
-		b.attachment.sendUnbind(l.id, true)
+		b.sendUnbind(&wirev1.Unbind{IsFinished: true})
 	}
 	l.bindings = nil
 }
@@ -298,12 +291,9 @@ func (l *Listener) RequestPath(router ids.Router, path *wirev1.PathRequest) {
 	if a == nil {
 		return
 	}
-	asking := l.endpoint
 	message := &wirev1.DeviceMessage{Body: &wirev1.DeviceMessage_Path{Path: path}}
-	a.sendRequest(a.detector.ReceivedAt(), message, false, func(now clock.Instant, reply *wirev1.EdgeMessage, err error) {
-		if err == nil && reply.GetPath() != nil && asking == l.endpoint {
-			asking.HandlePathReply(now, reply.GetPath())
-		}
+	a.sendRequest(a.detector.ReceivedAt(), message, false, func(now clock.Instant, reply *wirev1.EdgeMessage, _ error) {
+		l.endpoint.HandlePathReply(now, reply.GetPath())
 	})
 }
 

@@ -4,15 +4,12 @@ import (
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
 )
 
 // listenerSet holds a Machine's listeners. An input costs time for those that it affects, and not for all.
 type listenerSet struct {
 	ordered.Map[*Listener, *Listener]
-	// changed holds the listeners for which isChanged is true.
-	changed fifo.Queue[*Listener]
 	// inputs and attachments are what the last reconcile saw.
 	inputs      listenerInputs
 	attachments []attachmentInputs
@@ -53,16 +50,11 @@ func (s *listenerSet) remove(l *Listener) {
 	}
 }
 
-// invalidate makes the Machine reconcile the listener.
+// invalidate makes the listener and the Machine reconcile.
 func (l *Listener) invalidate(now clock.Instant) {
-	l.markChanged()
-	l.machine.invalidate(now)
-}
-
-func (l *Listener) markChanged() {
-	if !l.isChanged {
-		l.isChanged = true
-		l.machine.listeners.changed.Push(l)
+	if m := l.machine; m.listeners.Has(l) {
+		m.config.Timers.Schedule(&l.timer, now)
+		m.invalidate(now)
 	}
 }
 
@@ -99,13 +91,12 @@ func (m *Machine) readListenerInputs(now clock.Instant) (hasChanged bool) {
 func (m *Machine) reconcileListeners(now clock.Instant) {
 	s := &m.listeners
 	if s.Len() == 0 {
-		s.changed = fifo.Queue[*Listener]{}
 		s.attachments = nil
 		return
 	}
 	if m.readListenerInputs(now) {
 		for _, l := range s.Values() {
-			l.markChanged()
+			l.invalidate(now)
 		}
 	}
 	for _, each := range s.attachments {
@@ -115,11 +106,5 @@ func (m *Machine) reconcileListeners(now clock.Instant) {
 			unblocked.isBlocked = false
 			unblocked.listener.reconcile(now)
 		}
-	}
-	// A listener that changes meanwhile has made the Machine dirty too.
-	for range s.changed.Len() {
-		l := s.changed.Pop()
-		l.isChanged = false
-		l.reconcile(now)
 	}
 }

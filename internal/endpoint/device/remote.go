@@ -41,8 +41,7 @@ type remote struct {
 	// absentAt is when a resolve first found the listener offline, or 0. absenceCause is that answer.
 	absentAt     clock.Instant
 	absenceCause error
-	// hasRefusedToken says that the last resolve caused a login.
-	hasRefusedToken bool
+	tokenRetry   tokenRetry
 }
 
 // addStream counts a new stream to listener, whose statement is verified.
@@ -145,7 +144,7 @@ func (r *remote) resume(now clock.Instant, ingress *Attachment) error {
 	}
 	r.roundTrip = listener.roundTrip
 	r.absentAt = 0
-	r.hasRefusedToken = false
+	r.tokenRetry = false
 	for _, channel := range r.moving.CloneValues() {
 		r.removeMoving(channel)
 		if channel.needsCircuit() {
@@ -168,13 +167,7 @@ func (r *remote) handleResolveError(now clock.Instant, serial uint32, err error,
 			r.retry.foregroundAt = lastCheckAt
 		}
 	}
-	if isProofRefusal(err) && !r.hasRefusedToken {
-		r.hasRefusedToken = true
-		m.discardToken(now, serial)
-		return
-	}
-	r.hasRefusedToken = false
-	if isDenial(err) {
+	if !r.tokenRetry.start(m, now, serial, err) && isDenial(err) {
 		r.failDetached(now, err)
 	}
 }

@@ -44,6 +44,7 @@ type loginStep uint8
 const (
 	loginIdle loginStep = iota
 	loginAwaitsIDToken
+	loginNeedsBeacon
 	// loginAwaitsBeacon lasts until the ingress has a fresh beacon, or has answered a ping without one.
 	loginAwaitsBeacon
 	loginAwaitsReply
@@ -52,36 +53,33 @@ const (
 // session holds the token. Its instants are on Config.Clock, so a device that
 // wakes with an expired token logs in before it dials.
 type session struct {
-	token string
+	issuedToken
 	// serial numbers the tokens from 1.
-	serial     uint32
-	serviceIDs []ids.Service
-	isStaff    bool
-	expiresAt  clock.Instant
+	serial uint32
 	// refreshAt is when the next login is due although nobody waits for it.
 	refreshAt clock.Instant
 
 	// isRefused says that a host has refused token, and that no login has ended since.
 	isRefused bool
-	// index is that of token. successor is nil, or a later token from a controller that was behind it.
-	index     uint64
+	// successor is nil, or a later token from a controller that was behind index.
 	successor *issuedToken
-	// grants list the services beyond those of token.
-	grants []sessionGrant
 
 	step loginStep
-	// startedAt, idToken and hasRequestedBeacon belong to the attempt in progress.
-	startedAt          clock.Instant
-	idToken            string
-	hasRequestedBeacon bool
-	retry              retry
-	waiting            waitList
+	// startedAt and idToken belong to the attempt in progress.
+	startedAt clock.Instant
+	idToken   string
+	retry     retry
+	waiting   waitList
 }
 
-// issuedToken is a verified LoginReply.
+// issuedToken is the content of a verified LoginReply.
 type issuedToken struct {
-	*wirev1.LoginReply
-	verified  token.Session
+	token      string
+	index      uint64
+	serviceIDs []ids.Service
+	// grants list the services beyond those. Only a host verifies them.
+	grants    [][]byte
+	isStaff   bool
 	expiresAt clock.Instant
 }
 
@@ -125,6 +123,27 @@ func (m *Machine) discardToken(now clock.Instant, serial uint32) {
 	m.invalidate(now)
 }
 
+// tokenRetry says that the last failure of one kind of request has caused a login.
+type tokenRetry bool
+
+// start discards the token that serial numbers if err refuses it, but not twice in a row. It reports whether it did.
+func (r *tokenRetry) start(m *Machine, now clock.Instant, serial uint32, err error) bool {
+	if *r = !*r && tokenRetry(isProofRefusal(err)); *r {
+		m.discardToken(now, serial)
+	}
+	return bool(*r)
+}
+
+// findGrant returns the login's grant for service, or nil. It stands in for a grant that no controller is there to give.
+func (s *session) findGrant(service ids.Service) []byte {
+	for _, encoded := range s.grants {
+		if grant := new(wirev1.Grant); secure.ParseUnverified(encoded, grant) && token.GrantsService(grant, service) {
+			return encoded
+		}
+	}
+	return nil
+}
+
 func (s *session) listsService(service ids.Service) bool {
 	_, isListed := slices.BinarySearch(s.serviceIDs, service)
 	return isListed
@@ -155,14 +174,13 @@ func (m *Machine) reconcileSession(now clock.Instant) {
 	}
 	if s.step == loginIdle && m.isLoginDue(now, hasToken) {
 		s.startedAt = m.config.Clock.Now()
-		s.hasRequestedBeacon = false
-		s.step = loginAwaitsBeacon
+		s.step = loginNeedsBeacon
 		if m.config.NeedsIDToken {
 			s.step = loginAwaitsIDToken
 			m.output.FetchIDToken()
 		}
 	}
-	if s.step == loginAwaitsBeacon {
+	if s.step == loginNeedsBeacon || s.step == loginAwaitsBeacon {
 		m.sendLogin(now, ingress)
 	}
 }
@@ -190,7 +208,7 @@ func (m *Machine) HandleIDToken(now clock.Instant, idToken string, err error) {
 		m.finishLogin(now, nil, apierror.New(apierror.Unauthenticated, "get an ID token: %v", err))
 	} else {
 		m.session.idToken = idToken
-		m.session.step = loginAwaitsBeacon
+		m.session.step = loginNeedsBeacon
 	}
 	m.invalidate(now)
 	m.finishInput(now)
@@ -200,8 +218,8 @@ func (m *Machine) sendLogin(now clock.Instant, ingress *Attachment) {
 	s := &m.session
 	beacon := ingress.beacon
 	if beacon == nil || m.config.Clock.Now().Sub(ingress.beaconAt) >= maxBeaconAge {
-		if !s.hasRequestedBeacon {
-			s.hasRequestedBeacon = true
+		if s.step == loginNeedsBeacon {
+			s.step = loginAwaitsBeacon
 			ingress.requestWelcome(now)
 		} else if ingress.pingID == 0 {
 			ingress.needsController = true
@@ -223,8 +241,7 @@ func (m *Machine) sendLogin(now clock.Instant, ingress *Attachment) {
 			ingress.beacon = nil
 		}
 		if errors.Is(err, errMoved) || (isProofRefusal(err) && usesCachedBeacon) {
-			s.step = loginAwaitsBeacon
-			s.hasRequestedBeacon = false
+			s.step = loginNeedsBeacon
 			return
 		}
 		if err == nil {
@@ -254,7 +271,10 @@ func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, r
 	s := &m.session
 	lifetime := time.Duration(reply.LifetimeMs) * time.Millisecond
 	receivedAt := m.config.Clock.Now()
-	issued := &issuedToken{LoginReply: reply, verified: verified, expiresAt: receivedAt.Add(lifetime - lifetime/100)}
+	issued := &issuedToken{
+		token: reply.Token, index: reply.Index, serviceIDs: verified.ServiceIDs, grants: reply.Grants,
+		isStaff: verified.IsStaff, expiresAt: receivedAt.Add(lifetime - lifetime/100),
+	}
 	s.refreshAt = receivedAt.Add(m.computeRefreshDelay(reply))
 	ingress.router.forbidden = retry{}
 	// A controller that is behind lacks the latest grants, so its token waits for the end of the one that has them.
@@ -269,13 +289,10 @@ func (m *Machine) acceptLogin(ingress *Attachment, challenge secure.Challenge, r
 
 func (m *Machine) adoptToken(issued *issuedToken) {
 	s := &m.session
-	s.token, s.index, s.expiresAt, s.successor = issued.Token, issued.Index, issued.expiresAt, nil
+	s.issuedToken, s.successor = *issued, nil
 	s.serial++
-	s.serviceIDs = issued.verified.ServiceIDs
-	s.grants = parseGrants(issued.Grants)
-	s.isStaff = issued.verified.IsStaff
-	m.knownIndex = max(m.knownIndex, issued.Index)
-	m.endpoint.SetToken(issued.Token)
+	m.knownIndex = max(m.knownIndex, issued.index)
+	m.endpoint.SetToken(issued.token)
 	m.removeExpiredTargets()
 }
 

@@ -18,6 +18,8 @@ const (
 	// refreshed beside the next dial, so that a busy client finds new hosts.
 	maxOfferUseCount = 8
 	minOfferAge      = time.Second
+	// failureReportInterval bounds the requests that the failed dials of one service cause.
+	failureReportInterval = time.Minute
 )
 
 // target is a service that the device dials. All its dials share one offer and one retry budget.
@@ -49,8 +51,7 @@ type target struct {
 	retry retry
 	// skipsCache says that the next resolve should reach a controller.
 	skipsCache bool
-	// refusalCount counts the tokens in a row that a resolve has refused.
-	refusalCount int
+	tokenRetry tokenRetry
 	// refusedSerial numbers the last token that a host of the service has refused.
 	refusedSerial uint32
 }
@@ -174,6 +175,17 @@ func (m *Machine) sendResolve(now clock.Instant, a *Attachment, resolve *wirev1.
 	})
 }
 
+// reportUnreachable runs when a dial fails without having sent anything. If no listener
+// was reachable it resolves past the ingress's cache, so that a controller logs the failure.
+func (t *target) reportUnreachable(now clock.Instant) {
+	m := t.machine
+	if m.isClosed || now < t.nextReportAt || !m.canOpen() || !t.hasOnlyUnreachable() {
+		return
+	}
+	t.nextReportAt = now.Add(failureReportInterval)
+	m.sendResolve(now, m.selection.ingress, &wirev1.Resolve{Service: t.name, SkipCache: true, HasFailed: true}, func(clock.Instant, *wirev1.Offer, error) {})
+}
+
 func (t *target) resolve(now clock.Instant, skipsCache bool) {
 	m := t.machine
 	ingress := m.selection.ingress
@@ -206,12 +218,9 @@ func (t *target) resolve(now clock.Instant, skipsCache bool) {
 
 func (t *target) handleResolveError(now clock.Instant, serial uint32, err error) {
 	t.retry.postpone(t.machine, now, err)
-	if isProofRefusal(err) && t.refusalCount == 0 {
-		t.refusalCount++
-		t.machine.discardToken(now, serial)
+	if t.tokenRetry.start(t.machine, now, serial, err) {
 		return
 	}
-	t.refusalCount = 0
 	t.failDials(now, err)
 	if t.serviceID == 0 {
 		t.removeIfUnused()
@@ -239,7 +248,7 @@ func (t *target) acceptOffer(now clock.Instant, offer *wirev1.Offer, serial uint
 	t.offered = offered
 	t.offeredAt = now
 	t.useCount = 0
-	t.refusalCount = 0
+	t.tokenRetry = false
 	t.setReachability(now, t.machine.selection.ingress, offer.GetReachability())
 	for _, d := range t.waiting {
 		d.handleOffer()

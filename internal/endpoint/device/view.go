@@ -36,10 +36,9 @@ type view struct {
 	// announcedIndex is the greatest index at which a router said that some view changed.
 	announcedIndex uint64
 	retry          retry
-	// refusalCount counts the tokens in a row that a lookup has refused.
-	refusalCount int
-	waiting      waitList
-	watchers     []*watcher
+	tokenRetry     tokenRetry
+	waiting        waitList
+	watchers       []*watcher
 }
 
 type watcher struct {
@@ -135,14 +134,10 @@ func (m *Machine) reconcileView(now clock.Instant) {
 		}
 		v.retry.finish(m, now, err)
 		switch {
+		case v.tokenRetry.start(m, now, serial, err):
 		case err == nil || (errors.Is(err, apierror.StaleReplica) && held.digest != nil):
-			v.refusalCount = 0
 			v.finishCovered()
-		case isProofRefusal(err) && v.refusalCount == 0:
-			v.refusalCount++
-			m.discardToken(now, serial)
 		default:
-			v.refusalCount = 0
 			v.waiting.fail(now, err)
 			if isForeground {
 				ingress.requireController(now, err)

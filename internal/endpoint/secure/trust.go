@@ -169,53 +169,28 @@ func (v Verifier) HasKey(id token.KeyID) bool { return v.keys.resolve(id) != nil
 // VerifyListener returns the content of an encoded, signed statement about a
 // listener of service. It does not check the expiry.
 func (t *Trust) VerifyListener(service string, encoded []byte) (*wirev1.ListenerStatement, error) {
-	verifier, err := t.NewVerifier()
-	if err != nil {
-		return nil, err
-	}
-	signed, err := token.ParseSigned(encoded)
-	if err != nil {
-		return nil, err
-	}
-	statement, err := token.VerifyListenerStatement(signed, verifier.ClusterID, verifier.keys.resolve)
-	if err != nil {
-		return nil, err
-	}
-	if statement.ServiceName != service {
+	statement, err := VerifyStatement(t, encoded, token.VerifyListenerStatement)
+	if err == nil && statement.ServiceName != service {
 		return nil, apierror.New(apierror.Unauthenticated, "the listener's statement is for service=%q, expected %q", statement.ServiceName, service)
 	}
-	return statement, nil
+	return statement, err
 }
 
-// VerifyService returns the content of an encoded, signed statement. It returns nil, with no
-// public-key work, if encoded is empty or isNeeded is false for the unverified content.
-func (t *Trust) VerifyService(encoded []byte, isNeeded func(*wirev1.ServiceStatement) bool) (*wirev1.ServiceStatement, error) {
-	return verifyIfNeeded(t, encoded, isNeeded, token.VerifyServiceStatement)
-}
-
-// VerifyAttributes is VerifyService for a statement of attributes.
-func (t *Trust) VerifyAttributes(encoded []byte, isNeeded func(*wirev1.AttributeStatement) bool) (*wirev1.AttributeStatement, error) {
-	return verifyIfNeeded(t, encoded, isNeeded, token.VerifyAttributeStatement)
-}
-
-func verifyIfNeeded[Content any, Message interface {
-	*Content
-	UnmarshalVT([]byte) error
-}](t *Trust, encoded []byte, isNeeded func(Message) bool, verify func(*wirev1.Signed, string, token.KeyResolver) (Message, error)) (Message, error) {
-	if len(encoded) == 0 {
-		return nil, nil
-	}
-	claimed := Message(new(Content))
-	signed, err := token.ParseSigned(encoded)
-	if err == nil {
-		err = claimed.UnmarshalVT(signed.Content)
-	}
-	if err != nil || !isNeeded(claimed) {
+// VerifyStatement returns the content of an encoded, signed statement. verify is the function of package token for its kind.
+func VerifyStatement[Content any](t *Trust, encoded []byte, verify func(*wirev1.Signed, string, token.KeyResolver) (*Content, error)) (*Content, error) {
+	verifier, err := t.NewVerifier()
+	if err != nil {
 		return nil, err
 	}
-	verifier, err := t.NewVerifier()
+	signed, err := token.ParseSigned(encoded)
 	if err != nil {
 		return nil, err
 	}
 	return verify(signed, verifier.ClusterID, verifier.keys.resolve)
+}
+
+// ParseUnverified decodes what an encoded, signed statement claims, and reports whether it is well formed.
+func ParseUnverified(encoded []byte, claimed interface{ UnmarshalVT([]byte) error }) bool {
+	signed, err := token.ParseSigned(encoded)
+	return len(encoded) > 0 && err == nil && claimed.UnmarshalVT(signed.Content) == nil
 }

@@ -8,19 +8,12 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 )
 
-// Status holds the queries that a Snapshot answers as its Machine would.
-type Status interface {
-	IsAccepted() bool
-	IsAttached() bool
-	IsAnswered() bool
-	IsNewest(counter uint64) bool
-	IsWritable() bool
-	IsWriteClosed() bool
-	IsClosed() bool
-	IsDelivered() bool
-	IsInputComplete() bool
-	HasUnreadData() bool
-}
+// Idle answers the predicates of every Snapshot, other than IsNewest, as its Machine would. It must not be modified.
+var Idle = func() *Machine {
+	idle := new(Machine)
+	idle.Restore(nil, &Account{Budget: new(Budget)}, nil, new(Snapshot))
+	return idle
+}()
 
 // Snapshot replaces an idle Machine. It has a quarter of the size and no pointers.
 type Snapshot struct {
@@ -103,33 +96,3 @@ func (m *Machine) Restore(output Output, account *Account, routes *Routes, s *Sn
 	m.receiver.window = s.receiveWindow
 	m.receiver.markCount = s.markCount
 }
-
-// IsNewest implements Status.
-func (s *Snapshot) IsNewest(counter uint64) bool { return counter > s.highestCounter }
-
-// IsAccepted implements Status.
-func (*Snapshot) IsAccepted() bool { return true }
-
-// IsAttached implements Status.
-func (*Snapshot) IsAttached() bool { return true }
-
-// IsAnswered implements Status.
-func (*Snapshot) IsAnswered() bool { return true }
-
-// IsWritable implements Status.
-func (*Snapshot) IsWritable() bool { return true }
-
-// IsDelivered implements Status.
-func (*Snapshot) IsDelivered() bool { return true }
-
-// IsWriteClosed implements Status.
-func (*Snapshot) IsWriteClosed() bool { return false }
-
-// IsClosed implements Status.
-func (*Snapshot) IsClosed() bool { return false }
-
-// IsInputComplete implements Status.
-func (*Snapshot) IsInputComplete() bool { return false }
-
-// HasUnreadData implements Status.
-func (*Snapshot) HasUnreadData() bool { return false }
