@@ -32,6 +32,8 @@ type Owner interface {
 	HandleWrite(now clock.Instant)
 	// HandleOverdue reports that an answer is overdue, so the ingress may have failed.
 	HandleOverdue(now clock.Instant)
+	// ComputeRepairDelay returns the silence that the queues on the way explain. Within it the stream repeats and probes nothing.
+	ComputeRepairDelay(now clock.Instant) time.Duration
 	// HandleEnd is called once. err is nil if the stream completed. Before
 	// HandleAccept it fails the dial, and IsRefused tells whether that is certain.
 	HandleEnd(now clock.Instant, err error)
@@ -69,8 +71,6 @@ type clientEnd struct {
 	target *target
 	// dial is nil once the host has accepted.
 	dial *dialState
-	// repeatAt is from PostponeOpen.
-	repeatAt clock.Instant
 }
 
 type dialState struct {
@@ -144,7 +144,6 @@ func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
 	if s.HasEnded() {
 		return
 	}
-	s.PostponeOpen(0)
 	routes := s.side.getRoutes()
 	routes.Announce(now, stream.Route(protocol.RouteFirst))
 	routes.Announce(now, stream.Route(protocol.RouteSecond))
@@ -152,9 +151,8 @@ func (s *Stream) Attach(now clock.Instant, roundTrip time.Duration) {
 	s.update(now)
 }
 
-// PostponeOpen repeats no open of a dialed stream before deadline, because a node on its way has a queue.
-// Its timeouts still have the ingress checked.
-func (s *Stream) PostponeOpen(deadline clock.Instant) { s.side.(*clientEnd).repeatAt = deadline }
+// PingCount returns the probes and repeated opens since the peer was last heard.
+func (s *Stream) PingCount() int { return s.activate().PingCount() }
 
 // Detach says that a dialed stream has lost its channel. It then waits without limit for Attach or Fail.
 func (s *Stream) Detach(now clock.Instant) {
@@ -276,9 +274,6 @@ func (c *clientEnd) Transmit(now clock.Instant, route stream.Route, flags protoc
 	envelope := secure.Envelope{Form: secure.FormData}
 	channelRoute := protocol.Route(route)
 	isOpen := segment.Has(stream.FlagOpen)
-	if isOpen && segment.Has(stream.FlagPing) && now < c.repeatAt {
-		return
-	}
 	if isOpen {
 		envelope = secure.Envelope{Form: secure.FormOpen, Stream: c.id}
 		channelRoute = protocol.RouteBoth

@@ -165,7 +165,8 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 // checkOpen records number, and returns an error unless its stream may be created.
 func (l *Listener) checkOpen(now clock.Instant, source *session, number uint32, network string) error {
 	if source.seen.Contains(number) {
-		if source.refusal != nil && number == source.refusal.number {
+		// Only the last cause is kept. An overload sheds many streams, whose repeated opens must all read as shed.
+		if source.refusal != nil && (number == source.refusal.number || errors.Is(source.refusal.cause, apierror.Overloaded)) {
 			return source.refusal.cause
 		}
 		return errRefusedBefore

@@ -323,6 +323,8 @@ func (d *dial) HandleAccept(clock.Instant) {}
 
 func (d *dial) HandleWrite(clock.Instant) {}
 
+func (d *dial) ComputeRepairDelay(clock.Instant) time.Duration { return 0 }
+
 func (d *dial) HandleOverdue(clock.Instant) {}
 
 func (d *dial) HandleEnd(_ clock.Instant, err error) {

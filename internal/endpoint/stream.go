@@ -194,7 +194,11 @@ func (s *Stream) handleTimer(now clock.Instant) {
 		return
 	}
 	s.activate().ExtendDeadline(now, s.active.timers.Lateness.Grace(now))
-	isOverdue := s.activate().Advance(now)
+	var repairDelay time.Duration
+	if client, isClient := s.side.(*clientEnd); isClient {
+		repairDelay = client.owner.ComputeRepairDelay(now)
+	}
+	isOverdue := s.activate().Advance(now, repairDelay)
 	s.update(now)
 	if isOverdue && !s.HasEnded() {
 		s.side.handleOverdue(now)

@@ -121,7 +121,7 @@ func (s *routerSelector) surveyRouters(now clock.Instant) {
 }
 
 func (s *routerSelector) postponeAttempts(now clock.Instant) {
-	s.attemptAt = now.Add(s.machine.drawDuration(attemptJitter, 0.5, 1))
+	s.attemptAt = now.Add(s.machine.drawDuration(attemptJitter, 0.1, 1))
 }
 
 func (s *routerSelector) connect(now clock.Instant, r *router, isPolled bool) {

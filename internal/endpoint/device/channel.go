@@ -108,7 +108,7 @@ func (c *Channel) attach(now clock.Instant, a *Attachment) time.Duration {
 	}
 	roundTrip := a.detector.Latency.Smoothed() + c.remote.roundTrip
 	c.stream.Attach(now, roundTrip)
-	return roundTrip + c.postponeOpen(now)
+	return roundTrip + c.findQueueDelay(now)
 }
 
 // closeCircuit tells the ingress that the stream has left its circuit. A nil cause is not passed on to the listener.
@@ -197,9 +197,7 @@ func (c *Channel) needsCircuit() bool {
 
 // HandleOverdue implements endpoint.Owner.
 func (c *Channel) HandleOverdue(now clock.Instant) {
-	if c.isQueued {
-		c.postponeOpen(now)
-	} else if c.attachment != nil && !c.remote.target.isGone(c.remote.binding) {
+	if c.attachment != nil && !c.isQueued && !c.remote.target.isGone(c.remote.binding) {
 		c.attachment.expect(now)
 		c.checkForwarding(now)
 	}

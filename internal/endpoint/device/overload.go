@@ -3,7 +3,6 @@ package device
 import (
 	"errors"
 	"maps"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -65,11 +64,6 @@ func (a *Attachment) handleLoad(now clock.Instant, load *wirev1.Load) {
 	}
 	limit.Update(now, load, a.machine.config.Random)
 	a.applyLoad(now)
-	for _, channel := range a.channels.Values() {
-		if !channel.isAnswered {
-			channel.postponeOpen(now)
-		}
-	}
 }
 
 // findListenerLoad returns a Limit that admits all for a listener that has none.
@@ -80,15 +74,20 @@ func (a *Attachment) findListenerLoad(binding ids.Binding) *overload.Limit {
 	return new(overload.Limit)
 }
 
-// postponeOpen keeps the channel from repeating an open that may still be queued, and returns the delay of the queues on its way.
-func (c *Channel) postponeOpen(now clock.Instant) time.Duration {
-	delay := c.attachment.load.Delay(now) + c.attachment.findListenerLoad(c.remote.binding).Delay(now)
-	wait := min(4*delay, overload.MaxDelay)
-	if c.isQueued {
-		wait = idleRepeatDelay << bits.Len64(uint64(now.Sub(c.attachedAt)/idleRepeatDelay))
+// findQueueDelay returns the delay that the nodes on the way have reported. The channel has a circuit.
+func (c *Channel) findQueueDelay(now clock.Instant) time.Duration {
+	return c.attachment.load.Delay(now) + c.attachment.findListenerLoad(c.remote.binding).Delay(now)
+}
+
+// ComputeRepairDelay implements endpoint.Owner.
+func (c *Channel) ComputeRepairDelay(now clock.Instant) time.Duration {
+	switch {
+	case c.attachment == nil:
+		return 0
+	case c.isQueued:
+		return idleRepeatDelay << min(c.stream.PingCount(), maxRequestDoublings)
 	}
-	c.stream.PostponeOpen(c.attachedAt.Add(wait))
-	return delay
+	return min(4*c.findQueueDelay(now), overload.MaxDelay)
 }
 
 // admit returns preferred, or else the best other listener whose level admits the dial, and charges the dial

@@ -79,7 +79,7 @@ func FuzzMachine(f *testing.F) {
 				machine.Close(now)
 			}
 			now = now.Add(time.Duration(action) * time.Millisecond)
-			machine.Advance(now)
+			machine.Advance(now, 0)
 			machine.Flush(now)
 			s := &machine.sender
 			if s.acked > s.next || s.next > s.highest || s.highest > s.endOffset() || account.used > limit || machine.Deadline() <= now {

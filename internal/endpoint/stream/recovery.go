@@ -166,7 +166,8 @@ func (m *Machine) ExtendDeadline(now clock.Instant, grace time.Duration) {
 }
 
 // Advance acts on the deadlines up to now, and reports whether an answer has become overdue.
-func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
+// It sends no probe before the peer has been silent for repairDelay.
+func (m *Machine) Advance(now clock.Instant, repairDelay time.Duration) (isOverdue bool) {
 	r := &m.recovery
 	if now >= r.moveAt {
 		m.routes.RecordFailure(now, m.route)
@@ -193,6 +194,7 @@ func (m *Machine) Advance(now clock.Instant) (isOverdue bool) {
 	switch {
 	case isOnBothRoutes && r.timeoutCount == 1:
 		// Two copies are more likely late than lost, so at first only the ingress is checked.
+	case now.Sub(r.silentSince) < repairDelay:
 	case !m.account.takeProbe(now) && now.Sub(r.silentSince) < maxUnprobedSilence:
 	case m.link == linkOpening:
 		m.repeatOpen(now)

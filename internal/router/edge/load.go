@@ -16,17 +16,19 @@ func (d *Device) handleSegment(now clock.Instant, flags protocol.Flags, header *
 	if _, isQueued := d.queuedOpens[header.Channel]; isQueued {
 		return
 	}
-	if header.IsOpen && !header.IsRepeat {
-		scheduler, timeout := &d.server.Scheduler, overload.RefusalTimeout
-		if flags&protocol.FlagBackground != 0 {
-			scheduler, timeout, flags = &d.server.idleResumptions, protocol.IdleMoveTimeout, flags&^protocol.FlagBackground
-		}
-		if d.sendLoad(now); !scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
-			d.queueOpen(now, scheduler, timeout, flags, *header, bytes.Clone(segment))
-			return
-		}
+	if !header.IsOpen || header.IsRepeat {
+		d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
+		return
 	}
-	d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
+	scheduler, timeout := &d.server.Scheduler, overload.RefusalTimeout
+	if flags&protocol.FlagBackground != 0 {
+		scheduler, timeout, flags = &d.server.idleResumptions, protocol.IdleMoveTimeout, flags&^protocol.FlagBackground
+	}
+	if d.sendLoad(now); scheduler.TryStart(now, uint64(d.identity.IdentityId)) {
+		d.server.ingress.HandleSegment(now, d.client, flags, header, segment)
+	} else {
+		d.queueOpen(now, scheduler, timeout, flags, *header, bytes.Clone(segment))
+	}
 }
 
 func (d *Device) queueOpen(now clock.Instant, scheduler *overload.Scheduler, timeout time.Duration, flags protocol.Flags, header protocol.ChannelHeader, segment []byte) {
@@ -41,6 +43,9 @@ func (d *Device) queueOpen(now clock.Instant, scheduler *overload.Scheduler, tim
 		}
 		switch {
 		case !isOpen || d.isRemoved:
+		case refusal != nil && scheduler == &d.server.idleResumptions:
+			// The host will not keep the stream much longer, so it now takes turns with new opens.
+			d.handleSegment(now, flags, &header, segment)
 		case refusal != nil:
 			d.sendLoad(now)
 			d.client.SendClose(header.Channel, apierror.ToProto(refusal), true)

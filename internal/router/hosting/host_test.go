@@ -142,10 +142,11 @@ func (c circuit) SendSegment(_ protocol.Route, isOpen bool, flags protocol.Flags
 	c.tasks <- func() { c.host.HandleFrame(flags, frame) }
 }
 
-func (circuit) HandleAccept(clock.Instant)     {}
-func (circuit) HandleWrite(clock.Instant)      {}
-func (circuit) HandleOverdue(clock.Instant)    {}
-func (circuit) HandleEnd(clock.Instant, error) {}
+func (circuit) HandleAccept(clock.Instant)                     {}
+func (circuit) HandleWrite(clock.Instant)                      {}
+func (circuit) ComputeRepairDelay(clock.Instant) time.Duration { return 0 }
+func (circuit) HandleOverdue(clock.Instant)                    {}
+func (circuit) HandleEnd(clock.Instant, error)                 {}
 
 func (f *fixture) dial(presence *wirev1.Presence, earlyData string) *endpoint.Conn {
 	f.driver.Lock()

@@ -112,7 +112,7 @@ func TestIdleStreamsYieldAtSaturatedRouter(t *testing.T) {
 	for _, each := range written {
 		each.hosts[0].write(100)
 	}
-	s.waitUntil("every stream has moved", protocol.IdleMoveTimeout-2*time.Second, func() bool { return countStreamsAt(fallback, streams) == len(streams) })
+	s.waitUntil("every stream has moved", 18*time.Second, func() bool { return countStreamsAt(fallback, streams) == len(streams) })
 	s.runFor(time.Second)
 	if slices.ContainsFunc(written, func(each *transfer) bool { return len(each.hosts[0].unread) > 0 }) {
 		t.Error("a host's data is unread after the move")

@@ -126,6 +126,18 @@ func TestDelayDoesNotDependOnClockSkew(t *testing.T) {
 	}
 }
 
+func TestReadReturnsAllWritesThatHaveArrived(t *testing.T) {
+	const writeCount = 10
+	p := newPair(t, 0, 0)
+	for range writeCount {
+		p.send(p.client)
+	}
+	time.Sleep(quietTime)
+	if count, err := p.server.Read(make([]byte, 2*writeCount)); count != writeCount {
+		t.Errorf("Read returned count=%d and error %v, expected %d", count, err, writeCount)
+	}
+}
+
 func TestOneWayCutHoldsDataUntilItEnds(t *testing.T) {
 	p := newPair(t, 0, 0)
 	end := p.clientFabric.now() + 2*time.Second

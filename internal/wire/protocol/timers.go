@@ -29,8 +29,8 @@ const (
 	// a stream that has no circuit.
 	ResumeTimeout = 26 * time.Second
 
-	// IdleMoveTimeout is the longest wait of an idle stream's resumption for spare capacity at its new ingress.
-	IdleMoveTimeout = 20 * time.Second
+	// IdleMoveTimeout is the longest wait of an idle stream's resumption for spare capacity at its new ingress. It then competes with new opens.
+	IdleMoveTimeout = 13 * time.Second
 
 	// AuditInterval is the longest time between two audits of one ingress by one listener.
 	AuditInterval = 20 * time.Second

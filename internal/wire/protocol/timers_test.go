@@ -21,7 +21,8 @@ func TestTimerInequalities(t *testing.T) {
 		{"a vanished client is reported within 30 s", ResumeTimeout + 2*HeartbeatInterval, 30 * time.Second},
 		{"an idle device notices a silent ingress before its hosts give up", DeviceKeepalive + KeepaliveGrace, ResumeTimeout},
 		{"an idle stream moves before its host gives up a dead ingress", DeviceKeepalive + KeepaliveGrace + IdleMoveTimeout, AuditTimeout},
-		{"an idle stream moves before its host resets it after a closed connection", IdleMoveTimeout, ResumeTimeout},
+		{"an idle stream moves before a live former ingress has its host reset it", IdleMoveTimeout + KeepaliveGrace, ResumeTimeout},
+		{"it does so even if only a keepalive shows the device that it has lost that ingress", DeviceKeepalive + 2*HeartbeatInterval + IdleMoveTimeout, ResumeTimeout},
 		{"a host confirms its keys several times before they expire", 4 * KeySetRefreshInterval, KeySetLifetime},
 	} {
 		if inequality.lesser >= inequality.greater {
