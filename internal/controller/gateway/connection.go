@@ -30,7 +30,7 @@ const (
 	flushTimeout = time.Second
 )
 
-// Wire is the sending side of a control connection. *transport.Conn is one. No method may block.
+// Wire is the sending side of a control connection. *transport.Conn is one. No method may block, or retain its message.
 type Wire interface {
 	SendMessage(batch *transport.Batch, flow protocol.Flow, flags protocol.Flags, message protocol.Message) error
 	// QueueSize returns the bytes that wait to be sent.
@@ -64,9 +64,11 @@ type Connection struct {
 	reportLane schedule.Lane
 	budgets    budgets
 
-	// silentTickCount belongs to the status loop, and so does cursor after the Hello.
+	// silentTickCount belongs to the status loop, and so does changesIndex after the Hello.
 	silentTickCount int
-	cursor          changeCursor
+	// changesIndex is the log index up to which the router has been told of revocations.
+	changesIndex uint64
+	cursor       changeCursor
 
 	// pushMutex guards what was last pushed. It precedes the locks of routing.Network.
 	pushMutex     sync.Mutex
@@ -112,8 +114,7 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
 		incarnation: ids.Incarnation(hello.Incarnation), address: hello.Address, released: make(chan struct{}), reportLane: schedule.Lane{Ordered: true},
 	}
-	c.cursor.index = hello.ChangesIndex
-	_, _, c.cursor.sequence = g.changes.listSince(0)
+	c.changesIndex, c.cursor = hello.ChangesIndex, g.changes.newCursor()
 	g.witness.ObserveRouter(c.id, hello.Witness)
 	g.network.SetRouters(g.store)
 	g.sendStatus([]*Connection{c})
@@ -216,6 +217,8 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 		if c.gateway.observer != nil {
 			c.gateway.observer.ObserveTerminators(c.id, body.Presence)
 		}
+	case *wirev1.RouterMessage_Subscription:
+		c.gateway.changes.subscribe(&c.cursor, body.Subscription)
 	case *wirev1.RouterMessage_Witness:
 		c.gateway.deliverWitnessReport(c, body.Witness)
 	default:

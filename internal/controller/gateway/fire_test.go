@@ -206,7 +206,7 @@ func (n *fireNetwork) startRouters(routers []*fireRouter) {
 			n.measure("connect", func() { r.conn = must(n.gateway.Accept(peer, &wirev1.Hello{Incarnation: r.incarnation}, r, r)) })
 			n.send("links", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Links{Links: &wirev1.LinkReport{Full: true}}})
 			n.send("presence", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Presence{Presence: &wirev1.PresenceReport{Full: true}}})
-			//SUBSCRIBE
+			n.send("connect", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Subscription{Subscription: &wirev1.Subscription{Full: true, ServiceIds: r.services}}})
 		})
 		for _, peer := range n.listPeers(r) {
 			n.schedule(time.Second, 4*time.Second, func() { n.reportLink(r, peer, true); n.reportLink(peer, r, true) })
@@ -245,6 +245,38 @@ func (n *fireNetwork) requestRoutes() {
 			n.schedule(0, 6*time.Second, func() {
 				n.send("routes", r, &wirev1.RouterMessage{RequestId: 1, Body: &wirev1.RouterMessage_Routes{Routes: request}})
 			})
+		}
+	}
+}
+
+func TestRouterIsToldOnlyOfChangesToItsServices(t *testing.T) {
+	const serviceCount, ticketCount = 40, 5
+	n := newFireNetwork(fireSize{transitCount: 10, hostingCount: 12, accessCount: 3, hostCount: 12, serviceCount: serviceCount, ticketCount: ticketCount})
+	subscribed, unfiltered, late := n.access[0], n.access[1], n.access[2]
+	subscribe := func(r *fireRouter, subscription *wirev1.Subscription) {
+		n.send("connect", r, &wirev1.RouterMessage{Body: &wirev1.RouterMessage_Subscription{Subscription: subscription}})
+	}
+	subscribe(unfiltered, &wirev1.Subscription{ServiceIds: make([]uint32, maxSubscribedCount)})
+	subscribe(late, &wirev1.Subscription{Full: true})
+	for _, r := range n.access {
+		r.changes = map[uint32][]*wirev1.ServiceChange{}
+	}
+	n.powerOffDataCenter()
+	n.runFor(3 * time.Second)
+	if len(late.changes) > 0 {
+		t.Errorf("changes = %v with an empty subscription", late.changes)
+	}
+	subscribe(late, &wirev1.Subscription{ServiceIds: late.services})
+	n.runFor(30 * time.Second)
+	for r, expectedCount := range map[*fireRouter]int{subscribed: ticketCount, unfiltered: serviceCount, late: ticketCount} {
+		if len(r.changes) != expectedCount {
+			t.Errorf("%s was told of service_count=%d, expected %d", r.config.Name, len(r.changes), expectedCount)
+		}
+		for _, id := range r.services {
+			changes := r.changes[id]
+			if len(changes) != 2 || len(changes[0].LostTerminators) != 2 || len(changes[0].LiveTags) != 4 {
+				t.Errorf("%s got changes = %v, expected the loss of one listener, and the end of its retention", r.config.Name, changes)
+			}
 		}
 	}
 }

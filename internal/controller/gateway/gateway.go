@@ -154,6 +154,7 @@ func New(options Options) *Gateway {
 			ExchangeKey: options.Credentials.ExchangeKey(),
 			ReadClock:   options.ReadClock,
 		}),
+		changes:         changeLog{presence: map[uint32]logged[*wirev1.ServiceChange]{}},
 		waitingRequests: semaphore.NewWeighted(maxWaitingRequests),
 		configTrigger:   make(trigger, 1),
 		sweepTrigger:    make(trigger, 1),

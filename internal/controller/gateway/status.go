@@ -100,29 +100,16 @@ func (g *Gateway) SendStatuses(connections []*Connection) {
 	}
 }
 
-// sendStatus builds one message for all of the connections that have been told the same.
 func (g *Gateway) sendStatus(connections []*Connection) {
-	if len(connections) == 0 {
-		return
-	}
-	type update struct {
-		message *wirev1.ControllerMessage
-		cursor  changeCursor
-	}
-	state, updates := g.authority.ReadState(), map[changeCursor]update{}
+	state := g.authority.ReadState()
+	status := g.buildStatus(&state)
+	message := &wirev1.ControllerMessage{Load: g.scheduler.Load(), Body: &wirev1.ControllerMessage_Status{Status: status}}
 	var batch transport.Batch
 	for _, conn := range connections {
-		next, found := updates[conn.cursor]
-		if !found {
-			status := g.buildStatus(&state)
-			if next.cursor = conn.cursor; status.Ready {
-				status.Changes, next.cursor = g.buildChanges(state.Snapshot, conn.cursor)
-			}
-			next.message = &wirev1.ControllerMessage{Load: g.scheduler.Load(), Body: &wirev1.ControllerMessage_Status{Status: status}}
-			updates[conn.cursor] = next
+		if status.Ready {
+			status.Changes = conn.buildChanges(state.Snapshot)
 		}
-		conn.cursor = next.cursor
-		_ = conn.wire.SendMessage(&batch, protocol.Flow{}, protocol.FlagUrgent, next.message)
+		_ = conn.wire.SendMessage(&batch, protocol.Flow{}, protocol.FlagUrgent, message)
 	}
 	batch.Flush()
 }

@@ -75,6 +75,7 @@ type Pool struct {
 	// waitingCalls have found no controller to ask.
 	waitingCalls   []*call
 	deferredLogins deferredLogins
+	subscription   subscription
 	// heartbeatHooks run at each heartbeat.
 	heartbeatHooks []func(now clock.Instant)
 
@@ -105,6 +106,7 @@ func NewPool(now clock.Instant, environment *machine.Environment, options Option
 		Environment: environment, StateStore: options.State, handler: options.Handler, address: options.Address, clock: options.Clock,
 		retryBudget: maxRetryBudget, availableAt: now, canLoginSince: clock.Never, blockCounts: map[ids.Identity]int{}, pendingSizes: map[uint64]int{},
 	}
+	p.subscription.timer.Fire = p.sendSubscription
 	p.Denials = newDenialTable()
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
@@ -129,6 +131,7 @@ func (p *Pool) Add(now clock.Instant, id ids.Controller, issuerKey []byte, conn 
 		Incarnation: uint64(p.Incarnation), Address: p.address, Version: version.Number,
 		Witness: p.buildWitnessReport(id), ChangesIndex: p.changesIndex,
 	}}})
+	added.Send(protocol.FlagUrgent, p.subscription.newMessage(0))
 	p.handler.ReportPresence(now, added)
 	return added, nil
 }

@@ -118,6 +118,7 @@ func (c *ticketCache) getOrCreate(now clock.Instant, id ids.Service) *service {
 	if cached == nil {
 		cached = &service{id: id, usedAt: now, announcedAt: c.uncachedChangeAt, requestedAt: -clock.Instant(protocol.HeartbeatInterval)}
 		c.byID.Set(id, cached)
+		c.pool.Subscribe(now, id)
 	}
 	return cached
 }
@@ -267,6 +268,7 @@ func (c *ticketCache) sweep(now clock.Instant) {
 			delete(c.byName, unused.name)
 		}
 		c.byID.Delete(unused.id)
+		c.pool.Unsubscribe(unused.id)
 		c.refreshes.Remove(unused)
 	}
 	nowMs, nextExpiryMs := c.readTimeMs(), c.pool.Summarize().TicketExpiryMs
