@@ -174,5 +174,5 @@ func (g *Gateway) computeDirectoryDigest(snapshot *store.Snapshot) uint64 {
 	for controller := range snapshot.Controllers() {
 		hash.Write(append([]byte(controller.Address), 0))
 	}
-	return binary.BigEndian.Uint64(hash.Sum(nil)) + g.network.AddressDigest()
+	return binary.BigEndian.Uint64(hash.Sum(nil)) + g.digests.Load().Addresses
 }

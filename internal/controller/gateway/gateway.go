@@ -95,9 +95,9 @@ type Gateway struct {
 	recordsCompleteAt atomic.Pointer[recordVersions]
 	waitingRequests   *semaphore.Weighted
 	beacon            atomic.Pointer[wirev1.Beacon]
-	// heardDigest is Status.heard_digest as of the last tick.
-	heardDigest atomic.Uint64
-	metrics     metrics
+	// digests is as of the last tick.
+	digests atomic.Pointer[routing.Digests]
+	metrics metrics
 
 	// planMutex is a leaf. It serializes the builds of plan.
 	planMutex sync.Mutex
@@ -167,6 +167,7 @@ func New(options Options) *Gateway {
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.sweep.state = g.authority.ReadState()
+	g.digests.Store(&routing.Digests{})
 	g.plan.Store(routing.NewPlan(g.store.Current()))
 	g.network.SetRouters(g.store)
 	return g

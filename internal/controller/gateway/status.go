@@ -82,7 +82,7 @@ func (g *Gateway) RunTick(now clock.Instant) {
 	if g.authority.ReadState().Status.Ready && g.configStale.Load() {
 		g.configTrigger.signal()
 	}
-	g.heardDigest.Store(g.network.ComputeHeardDigest())
+	g.digests.Store(g.network.ComputeDigests())
 	g.dropExpiredIngresses(now)
 	for _, conn := range g.listConnections() {
 		conn.checkLiveness(g.tickedAt)
@@ -130,7 +130,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		IsLeader:        isLeader && state.Status.Quorum,
 		ViewIndex:       state.Snapshot.ViewVersion(),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),
-		HeardDigest:     g.heardDigest.Load(),
+		HeardDigest:     g.digests.Load().Heard,
 		IsWarmingUp:     g.network.IsWarmingUp(),
 		TicketExpiryMs:  state.ServeDeadlineMs(),
 	}

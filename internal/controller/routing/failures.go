@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,11 +36,15 @@ type failure struct {
 	isLossAnnounced bool
 }
 
+// clearSuspicion follows a handshake, which only a live router completes.
+func (f *failure) clearSuspicion() {
+	f.linkLostAt = 0
+	f.isSuspect = false
+}
+
 // notices accumulates what the next CollectChanges returns.
 type notices struct {
-	services map[ids.Service]struct{}
-	// withdrawn holds the protocol.HashTerminator of the terminators that each service has lost.
-	withdrawn      map[ids.Service][]uint64
+	services       map[ids.Service]struct{}
 	lostRouters    []*wirev1.RouterIncarnation
 	avoidedRouters []uint32
 	lostLinks      map[linkKey]struct{}
@@ -49,23 +52,25 @@ type notices struct {
 }
 
 func newNotices() notices {
-	return notices{services: map[ids.Service]struct{}{}, withdrawn: map[ids.Service][]uint64{}, lostLinks: map[linkKey]struct{}{}}
+	return notices{services: map[ids.Service]struct{}{}, lostLinks: map[linkKey]struct{}{}}
 }
 
-func (n *Network) noteLinkLoss(reporter *routerState, peerID ids.Router) {
-	if peer := n.routers[peerID]; peer != nil {
+// noteLinkChange records that the link from reporter to peerID has come up or gone down.
+func (n *Network) noteLinkChange(reporter *routerState, peerID ids.Router, isUp bool) {
+	switch peer := n.findRouter(peerID); {
+	case peer == nil:
+	case isUp:
+		peer.failure.clearSuspicion()
+	default:
 		n.notices.lostLinks[newLinkKey(reporter.id, peerID)] = struct{}{}
 		peer.failure.linkLostAt = n.options.ReadClock()
-		n.watched[peer] = struct{}{}
+		n.watchedRouters[peerID] = peer
 	}
 }
 
-// noteNewLink clears any suspicion, because the peer has completed a handshake.
-func (n *Network) noteNewLink(peerID ids.Router) {
-	if peer := n.routers[peerID]; peer != nil {
-		peer.failure.linkLostAt = 0
-		peer.failure.isSuspect = false
-	}
+// listEdgePeers returns the edge routers among the links of router.
+func (n *Network) listEdgePeers(router *routerState) []*routerState {
+	return slices.DeleteFunc(slices.Clone(n.listPossiblePeers(router)), func(peer *routerState) bool { return peer.isTransit || !hasKey(router.links, peer.id) })
 }
 
 // noteLoss announces the end of router's current incarnation, once.
@@ -75,58 +80,58 @@ func (n *Network) noteLoss(router *routerState) {
 	}
 	router.failure.isLossAnnounced = true
 	n.notices.lostRouters = append(n.notices.lostRouters, &wirev1.RouterIncarnation{RouterId: uint32(router.id), Incarnation: uint64(router.incarnation)})
-	if router.transit {
+	if router.isTransit {
 		n.notices.avoidedRouters = append(n.notices.avoidedRouters, uint32(router.id))
 	}
 }
 
-// replaceIncarnation handles a restart. The hosts of the previous process are expected to bind again.
-func (n *Network) replaceIncarnation(router *routerState, incarnation ids.Incarnation) {
+// setIncarnation handles a restart, if incarnation is new. The hosts of the previous process are expected to bind again.
+func (n *Network) setIncarnation(router *routerState, incarnation ids.Incarnation) {
+	if router.incarnation == incarnation {
+		return
+	}
 	n.noteLoss(router)
 	router.incarnation = incarnation
 	router.failure.isLossAnnounced = false
-	if router.reachability.Load().alive {
+	if router.view.Load().isAlive {
 		n.retainTerminators(router)
 	}
-	for key, announced := range router.terminators {
+	for _, announced := range router.terminators {
 		announced.isOrphaned = true
-		if key.host == 0 || router.failure.retainedUntil == 0 {
-			n.removeTerminator(router, key)
-		}
 	}
 	n.invalidateServices(router)
-	n.dropLastLinks(router)
+	n.removeTerminators(router, func(announced *terminator) bool {
+		return announced.listener.Host == 0 || router.failure.retainedUntil == 0
+	})
+	n.replaceLinks(router, nil, false)
 }
 
 func (n *Network) retainTerminators(router *routerState) {
 	now := n.options.ReadClock()
 	router.failure.retainedUntil = now.Add(protocol.EgressRetention)
-	n.watched[router] = struct{}{}
+	n.watchedRouters[router.id] = router
 	for key := range router.terminators {
-		n.listenerLostAt[key.service] = now
+		n.findService(key.service).lostAt = now
 	}
 }
 
-// propagateLiveness follows a change of alive or isSuspect.
-func (n *Network) propagateLiveness(router *routerState, previous, next *reachability) {
+// propagateLiveness follows a change of isAlive or isSuspect.
+func (n *Network) propagateLiveness(router *routerState, previous, next *routerView) {
 	n.presenceVersion.Add(1)
 	n.invalidateServices(router)
-	if next.alive && !previous.alive {
+	if next.isAlive && !previous.isAlive {
 		router.failure.isLossAnnounced = false
 	}
-	if !router.transit {
+	if !router.isTransit {
 		return
 	}
-	n.coreStale.Store(true)
 	if next.isLive() {
 		n.notices.hasNewLinks = true
 	} else if next.isSuspect && !previous.isSuspect {
 		n.notices.avoidedRouters = append(n.notices.avoidedRouters, uint32(router.id))
 	}
-	for _, peerID := range sortRouterIDs(router.lastLinks) {
-		if peer := n.routers[peerID]; peer != nil && !peer.transit {
-			n.refreshRouter(peer)
-		}
+	for _, peer := range n.listEdgePeers(router) {
+		n.refreshRouter(peer)
 	}
 }
 
@@ -147,34 +152,22 @@ func (n *Network) checkRouterTimeouts(router *routerState, now clock.Instant) {
 	if hasRetentionEnded {
 		evidence.retainedUntil = 0
 		n.invalidateServices(router)
-		for key, announced := range router.terminators {
-			if announced.isOrphaned {
-				n.removeTerminator(router, key)
-			}
-		}
+		n.removeTerminators(router, func(announced *terminator) bool { return announced.isOrphaned })
 	}
 	if hasRetentionEnded || evidence.isSuspect != wasSuspect {
 		n.refreshRouter(router)
 	}
-	if evidence.isSuspect && !router.reachability.Load().alive && !evidence.isLossAnnounced {
+	if evidence.isSuspect && !router.view.Load().isAlive {
 		n.noteLoss(router)
 	}
 	if evidence.isSuspect && !wasSuspect {
-		n.noteEdgeLinkLosses(router)
+		// If its edge routers failed with it, nobody else can report that.
+		for _, peer := range n.listEdgePeers(router) {
+			n.noteLinkChange(router, peer.id, false)
+		}
 	}
 	if evidence.linkLostAt == 0 && evidence.retainedUntil == 0 {
-		delete(n.watched, router)
-	}
-}
-
-// noteEdgeLinkLosses counts a suspect router's links against its edge routers. If they failed with it, nobody else can report that.
-func (n *Network) noteEdgeLinkLosses(suspect *routerState) {
-	for _, links := range [...]map[ids.Router]linkReport{suspect.links, suspect.lastLinks} {
-		for _, peerID := range sortRouterIDs(links) {
-			if peer := n.routers[peerID]; peer != nil && !peer.transit {
-				n.noteLinkLoss(suspect, peerID)
-			}
-		}
+		delete(n.watchedRouters, router.id)
 	}
 }
 
@@ -183,18 +176,20 @@ func (n *Network) noteEdgeLinkLosses(suspect *routerState) {
 func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 	now := n.options.ReadClock()
 	n.mutex.Lock()
-	n.advanceWarmUp(state, now)
-	for _, router := range slices.SortedFunc(maps.Keys(n.watched), func(a, b *routerState) int { return cmp.Compare(a.id, b.id) }) {
+	defer n.mutex.Unlock()
+	for _, router := range listByID(n.watchedRouters) {
 		n.checkRouterTimeouts(router, now)
 	}
-	maps.DeleteFunc(n.listenerLostAt, func(_ ids.Service, lostAt clock.Instant) bool { return now.Sub(lostAt) > hostReturnTimeout })
-	excluding := slices.Collect(maps.Keys(n.excluding))
-	n.mutex.Unlock()
-	for _, service := range excluding {
-		n.readSelection(n.graph.Load(), state, service)
+	for id, service := range n.watchedServices {
+		hasExcluded, isEmpty := n.refreshSelection(state, service).hasExcluded, len(service.listeners) == 0
+		if hasExcluded || isEmpty && now.Sub(service.changedAt) <= hostReturnTimeout {
+			continue
+		}
+		if delete(n.watchedServices, id); isEmpty {
+			n.setService(id, nil)
+		}
 	}
-
-	n.mutex.Lock()
+	n.advanceWarmUp(state, now)
 	collected := n.notices
 	n.notices = newNotices()
 	if n.IsWarmingUp() {
@@ -203,20 +198,13 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 		n.notices.hasNewLinks, collected.hasNewLinks = collected.hasNewLinks, false
 	}
 	changes := &wirev1.Changes{LostRouters: collected.lostRouters, AvoidedRouters: collected.avoidedRouters, HasNewLinks: collected.hasNewLinks}
-	for key := range collected.lostLinks {
-		if n.isLive(key.first) && n.isLive(key.second) {
+	for _, key := range slices.SortedFunc(maps.Keys(collected.lostLinks), compareLinkKeys) {
+		if n.readRouter(key.first).isLive() && n.readRouter(key.second).isLive() {
 			changes.LostLinks = append(changes.LostLinks, &wirev1.Link{From: uint32(key.first), To: uint32(key.second)})
 		}
 	}
-	n.mutex.Unlock()
-	// A build that another goroutine has started must finish first, so refreshGraph is not enough.
-	n.graphMutex.Lock()
-	if n.coreStale.Load() {
-		n.publishGraph(n.graph.Load())
-	}
-	n.graphMutex.Unlock()
-	for _, service := range slices.Sorted(maps.Keys(collected.services)) {
-		changes.Presence = append(changes.Presence, n.describeChange(state, service, collected.withdrawn[service]))
+	for _, id := range slices.Sorted(maps.Keys(collected.services)) {
+		changes.Presence = append(changes.Presence, n.refreshSelection(state, n.getOrCreateService(id)).change)
 	}
 	if changes.SizeVT() == 0 {
 		return nil
@@ -228,10 +216,5 @@ func (n *Network) CollectChanges(state *decision.State) *wirev1.Changes {
 func (n *Network) HasDeadlines() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return len(n.watched) > 0 || n.IsWarmingUp()
-}
-
-func (n *Network) isLive(id ids.Router) bool {
-	router := n.routers[id]
-	return router != nil && router.reachability.Load().isLive()
+	return len(n.watchedRouters) > 0 || n.IsWarmingUp()
 }

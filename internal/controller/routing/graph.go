@@ -1,13 +1,12 @@
 package routing
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // Costs are in microseconds of round trip.
@@ -24,134 +23,154 @@ const (
 	infiniteCost = math.MaxInt64 / 4
 )
 
-type node struct {
-	state    *routerState
-	id       ids.Router
-	region   int
-	draining bool
-	// coreIndex is -1 unless the router is a transit router.
-	coreIndex int
-	// passKey is derived from exchangeKey on first use.
-	passKey     atomic.Pointer[token.PassKey]
-	exchangeKey []byte
-}
+// isLastResort reports whether paths should cross the router only if there is no other way.
+func (r *routerView) isLastResort() bool { return r.isDraining || r.isSuspect }
 
-// transitRouter is small and stored by value, so that the core's routers stay in the cache.
-type transitRouter struct {
-	id     ids.Router
-	region int32
-	// cost is that of passing through the router.
-	cost int64
-}
-
-func newTransitRouter(router *node) transitRouter {
-	transit := transitRouter{id: router.id, region: int32(router.region), cost: hopCostUs}
-	if router.draining || router.state.reachability.Load().isSuspect {
-		transit.cost += drainingCostUs
-	}
-	return transit
-}
-
-// coreEntry describes one ordered pair of transit routers.
-type coreEntry struct {
-	// cost is that of the shortest path: its round trips, and the transit cost of each router but the first.
-	cost int64
-	// next is the core index of the second router of that path.
-	next int32
-	// linkRoundTripUs is -1 if the two have no link.
-	linkRoundTripUs int32
-}
-
-// regionDistances is a square matrix of costs, in multiples of jitterUs.
-type regionDistances struct {
-	count int
-	costs []int64
-}
-
-func (d *regionDistances) findCost(from, to int) int64 { return d.costs[from*d.count+to] }
-
-// graph is immutable. Only the transit core has shortest paths, so a change of
-// an edge link rebuilds nothing.
+// graph is the core: the transit routers and their links. It is immutable, and computes each shortest
+// path on first use. A change of an edge link rebuilds nothing.
 type graph struct {
-	nodes     map[ids.Router]*node
-	transits  []transitRouter
-	coreIndex map[ids.Router]int
-	core      []coreEntry
-	// regions keeps its address for as long as the nodes and its content stay the same.
-	regions *regionDistances
+	transits []*transit
+	byID     map[ids.Router]*transit
+	// readDistances returns the cost from a region to each one that it reaches, in multiples of jitterUs.
+	readDistances map[region]func() map[region]int64
 }
 
-// newGraph returns a graph that lacks core until withLinks.
-func newGraph(configs []*apiv1.Router, routers map[ids.Router]*routerState) *graph {
-	layout := &graph{nodes: make(map[ids.Router]*node, len(configs)), coreIndex: map[ids.Router]int{}}
-	regionIndexes := map[string]int{}
-	for _, config := range configs {
-		if _, found := regionIndexes[config.Region]; !found {
-			regionIndexes[config.Region] = len(regionIndexes)
-		}
-		id := ids.Router(config.Id)
-		added := &node{state: routers[id], id: id, region: regionIndexes[config.Region], draining: config.GetDraining(), coreIndex: -1, exchangeKey: config.ExchangeKey}
-		if config.Transit {
-			added.coreIndex = len(layout.transits)
-			layout.coreIndex[id] = added.coreIndex
-			layout.transits = append(layout.transits, newTransitRouter(added))
-		}
-		layout.nodes[id] = added
-	}
-	layout.regions = &regionDistances{count: len(regionIndexes)}
-	return layout
+type transit struct {
+	*routerView
+	// index is in graph.transits, and in each tree.
+	index int
+	links []attachment
+	// readTree returns the shortest paths from this router.
+	readTree func() tree
 }
 
-func (g *graph) readCore(from, to int) *coreEntry { return &g.core[from*len(g.transits)+to] }
+// attachment is a link to a transit router. A transit router at the end of a path attaches to itself.
+type attachment struct {
+	*transit
+	roundTripUs uint32
+}
 
-// withLinks returns a copy of g with the shortest paths over links, by Floyd-Warshall.
-func (g *graph) withLinks(links map[linkKey]uint32) *graph {
-	result, count := *g, len(g.transits)
-	result.transits = make([]transitRouter, count)
-	for i, transit := range g.transits {
-		result.transits[i] = newTransitRouter(g.nodes[transit.id])
+// tree holds the last step of the best path to each transit router.
+type tree []step
+
+type step struct {
+	router *routerView
+	// previous is nil at the first router of the path.
+	previous *step
+	first    *routerView
+	// cost sums the round trips and the cost of each transit router. It is infiniteCost if there is no path.
+	cost        int64
+	roundTripUs uint32
+	isFinal     bool
+}
+
+// hopFilter reports whether a path may go from one router to another.
+type hopFilter func(from, to *routerView) bool
+
+func allowAll(_, _ *routerView) bool { return true }
+
+func (n *Network) readGraph() *graph {
+	if current := n.graph.Load(); current != nil {
+		return current
 	}
-	result.core = slices.Repeat([]coreEntry{{cost: infiniteCost, linkRoundTripUs: -1}}, count*count)
-	for i := range count {
-		result.readCore(i, i).cost = 0
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.graph.Load() == nil {
+		n.graph.Store(newGraph(n.transitRouters))
 	}
-	for key, roundTripUs := range links {
-		first, second := g.coreIndex[key.first], g.coreIndex[key.second]
-		for _, ends := range [2][2]int{{first, second}, {second, first}} {
-			cost := int64(roundTripUs) + result.transits[ends[1]].cost
-			*result.readCore(ends[0], ends[1]) = coreEntry{cost: cost, next: int32(ends[1]), linkRoundTripUs: int32(roundTripUs)}
+	return n.graph.Load()
+}
+
+func newGraph(routers []*routerState) *graph {
+	g := &graph{byID: map[ids.Router]*transit{}, readDistances: map[region]func() map[region]int64{}}
+	for index, router := range routers {
+		added := &transit{routerView: router.view.Load(), index: index}
+		added.readTree = sync.OnceValue(func() tree { return g.search([]attachment{{transit: added}}, allowAll) })
+		g.readDistances[added.region] = sync.OnceValue(func() map[region]int64 { return g.computeDistances(added.region) })
+		g.transits = append(g.transits, added)
+		g.byID[added.id] = added
+	}
+	for _, router := range g.transits {
+		router.links = g.listLinks(router.routerView)
+	}
+	return g
+}
+
+func (g *graph) listLinks(router *routerView) []attachment {
+	links := make([]attachment, 0, len(router.uplinks))
+	for _, link := range router.uplinks {
+		if peer := g.byID[link.transit]; peer != nil {
+			links = append(links, attachment{peer, link.roundTripUs})
 		}
 	}
-	for via := range count {
-		viaRow := result.core[via*count:][:count]
-		for from := range count {
-			row := result.core[from*count:][:count]
-			toVia := row[via]
-			for to := range row {
-				if cost := toVia.cost + viaRow[to].cost; cost < row[to].cost {
-					row[to].cost, row[to].next = cost, toVia.next
-				}
+	return links
+}
+
+// attach returns the ways in which the end of a path reaches the core.
+func (g *graph) attach(router *routerView) []attachment {
+	if self := g.byID[router.id]; self != nil {
+		return []attachment{{transit: self}}
+	}
+	return g.listLinks(router)
+}
+
+// search runs Dijkstra's algorithm from all of sources at once.
+func (g *graph) search(sources []attachment, allows hopFilter) tree {
+	steps := slices.Repeat(tree{{cost: infiniteCost}}, len(g.transits))
+	for _, source := range sources {
+		steps[source.index] = step{router: source.routerView, first: source.routerView, cost: source.computeCost(), roundTripUs: source.roundTripUs}
+	}
+	for {
+		nearest, leastCost := -1, int64(infiniteCost)
+		for index := range steps {
+			if !steps[index].isFinal && steps[index].cost < leastCost {
+				nearest, leastCost = index, steps[index].cost
+			}
+		}
+		if nearest < 0 {
+			return steps
+		}
+		from := &steps[nearest]
+		from.isFinal = true
+		for _, link := range g.transits[nearest].links {
+			if cost := from.cost + link.computeCost(); cost < steps[link.index].cost && allows(from.router, link.routerView) {
+				steps[link.index] = step{router: link.routerView, previous: from, first: from.first, cost: cost, roundTripUs: from.roundTripUs + link.roundTripUs}
 			}
 		}
 	}
-	if costs := result.computeRegionCosts(); !slices.Equal(costs, g.regions.costs) {
-		result.regions = &regionDistances{count: g.regions.count, costs: costs}
-	}
-	return &result
 }
 
-// computeRegionCosts takes the closest pair of transit routers of two regions as their distance.
-func (g *graph) computeRegionCosts() []int64 {
-	count := g.regions.count
-	costs := slices.Repeat([]int64{maxRoundTripUs}, count*count)
-	for region := range count {
-		costs[region*count+region] = 0
+// computeCost returns the cost of the link, and of passing through its transit router.
+func (a attachment) computeCost() int64 {
+	if a.isLastResort() {
+		return int64(a.roundTripUs) + hopCostUs + drainingCostUs
 	}
-	for fromIndex, from := range g.transits {
-		for toIndex, to := range g.transits {
-			cost := &costs[int(from.region)*count+int(to.region)]
-			*cost = min(*cost, g.readCore(fromIndex, toIndex).cost/jitterUs*jitterUs)
+	return int64(a.roundTripUs) + hopCostUs
+}
+
+// computeDistances takes the closest pair of transit routers of two regions as their distance.
+func (g *graph) computeDistances(from region) map[region]int64 {
+	var sources []attachment
+	for _, router := range g.transits {
+		if router.region == from {
+			sources = append(sources, attachment{transit: router})
 		}
 	}
-	return costs
+	distances := map[region]int64{}
+	for _, last := range g.search(sources, allowAll) {
+		if last.router != nil {
+			distances[last.router.region] = min(cmp.Or(distances[last.router.region], maxRoundTripUs), (last.cost-hopCostUs)/jitterUs*jitterUs)
+		}
+	}
+	return distances
+}
+
+func (g *graph) findDistance(from, to region) int64 {
+	if from == to {
+		return 0
+	}
+	if readDistances := g.readDistances[from]; readDistances != nil {
+		return cmp.Or(readDistances()[to], maxRoundTripUs)
+	}
+	return maxRoundTripUs
 }

@@ -1,10 +1,10 @@
 package routing
 
 import (
+	"hash/fnv"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -13,8 +13,8 @@ import (
 // maxAnnouncedTerminators bounds each list of a ServiceChange. It is what a ticket can hold.
 const maxAnnouncedTerminators = 2 * maxTicketListeners
 
-// isHeard reports whether the controller knows the router's present terminators. It needs no lock.
-func (r *routerState) isHeard(now clock.Instant) bool {
+// isHeard reports whether the controller knows the router's present terminators.
+func (r *routerView) isHeard(now clock.Instant) bool {
 	reporter := r.presenceReporter.Load()
 	return reporter != nil && now.Sub(reporter.readLastHeard()) <= OverdueSilence
 }
@@ -22,15 +22,27 @@ func (r *routerState) isHeard(now clock.Instant) bool {
 // isLost reports whether neighbors have given evidence that the router has failed. It requires Network.mutex.
 func (r *routerState) isLost() bool { return r.failure.isSuspect || r.failure.isLossAnnounced }
 
-// ComputeHeardDigest returns Status.heard_digest.
-func (n *Network) ComputeHeardDigest() uint64 {
-	now, digest := n.options.ReadClock(), uint64(1)
-	for id, router := range n.graph.Load().nodes {
-		if router.state.isHeard(now) {
-			digest += protocol.HashCircuit(uint64(id))
+// Digests summarizes what a controller knows about the routers. Each field is equal at controllers that know the same.
+type Digests struct {
+	// Heard is Status.heard_digest, and Addresses covers the addresses of the edge routers.
+	Heard, Addresses uint64
+}
+
+// ComputeDigests takes time proportional to the number of routers.
+func (n *Network) ComputeDigests() *Digests {
+	now, digests := n.options.ReadClock(), &Digests{Heard: 1}
+	for id, router := range *n.routers.Load() {
+		view := router.view.Load()
+		if view.isHeard(now) {
+			digests.Heard += protocol.HashCircuit(uint64(id))
+		}
+		if !view.isTransit && view.address != "" {
+			hash := fnv.New64a()
+			hash.Write([]byte(view.address))
+			digests.Addresses += protocol.HashCircuit(hash.Sum64() + uint64(id))
 		}
 	}
-	return digest
+	return digests
 }
 
 // JudgeHeld returns the verdict on each of held.
@@ -46,16 +58,16 @@ func (b *TicketBatch) JudgeHeld(held []*wirev1.HeldTerminator) []wirev1.Verdict 
 }
 
 func (b *TicketBatch) judgeEgress(id ids.Router) wirev1.Verdict {
-	router := b.finder.graph.nodes[id]
+	router := b.network.findRouter(id)
 	if router == nil {
 		return wirev1.Verdict_VERDICT_UNKNOWN
 	}
-	if router.state.isHeard(b.now) {
+	if router.view.Load().isHeard(b.now) {
 		return wirev1.Verdict_VERDICT_UNSPECIFIED
 	}
 	b.network.mutex.Lock()
 	defer b.network.mutex.Unlock()
-	if router.state.isLost() {
+	if router.isLost() {
 		return wirev1.Verdict_VERDICT_LOST
 	}
 	return wirev1.Verdict_VERDICT_UNKNOWN
@@ -67,34 +79,4 @@ func (o *Offer) LeavesHeldListener(held []*wirev1.HeldTerminator, verdicts []wir
 		return listsBinding(o.Ticket, ids.Binding(terminator.Binding))
 	}
 	return slices.Contains(verdicts, wirev1.Verdict_VERDICT_UNKNOWN) || o.hasListener && slices.ContainsFunc(held, isListed)
-}
-
-// describeChange lets an ingress apply a listener's death or return without asking for the ticket.
-func (n *Network) describeChange(state *decision.State, id ids.Service, withdrawn []uint64) *wirev1.ServiceChange {
-	listeners := n.readSelection(n.graph.Load(), state, id)
-	change := &wirev1.ServiceChange{ServiceId: uint32(id), PresenceDigest: listeners.digest, LostTerminators: withdrawn}
-	for _, member := range listeners.candidates {
-		for _, through := range member.egresses {
-			if through.isLive {
-				change.LiveTags = append(change.LiveTags, member.computeTag(through))
-			}
-		}
-	}
-	if len(change.LiveTags) > maxAnnouncedTerminators {
-		change.LiveTags = nil
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if service := n.findService(id); service != nil && len(service.listeners) <= maxExaminedListeners {
-		for claim, shared := range service.listeners {
-			for routerID, announced := range shared.terminators {
-				if announced.isOrphaned || announced.router.isLost() {
-					change.LostTerminators = append(change.LostTerminators, protocol.HashTerminator(claim.Binding, routerID))
-				}
-			}
-		}
-	}
-	slices.Sort(change.LostTerminators)
-	change.LostTerminators = change.LostTerminators[:min(len(change.LostTerminators), maxAnnouncedTerminators)]
-	return change
 }

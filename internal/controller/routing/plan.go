@@ -163,12 +163,10 @@ func (n *Network) BuildRouterConfig(plan *Plan, id ids.Router) *wirev1.RouterCon
 		Name: router.config.Name, Region: router.config.Region, Transit: router.config.Transit, Draining: router.config.GetDraining(),
 		Controllers: plan.controllers, Hosted: router.hosted,
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	for _, peer := range router.peers {
 		link := &wirev1.LinkPeer{Id: peer.config.Id, Name: peer.config.Name, PublicKey: peer.config.PublicKey, Transit: peer.config.Transit, Dial: peer.dial}
-		if state := n.routers[ids.Router(link.Id)]; peer.dial && state != nil {
-			link.Address = state.address
+		if view := n.readRouter(ids.Router(link.Id)); peer.dial && view != nil {
+			link.Address = view.address
 		}
 		config.Peers = append(config.Peers, link)
 	}

@@ -2,14 +2,13 @@ package routing
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
 // costUnitUs makes an operator's cost of 1 equal to a millisecond of distance.
@@ -39,20 +38,15 @@ type terminatorSettings interface {
 
 // egress is one router of a listener.
 type egress struct {
-	node *node
-	// isPresent is false for an egress that is only retained. isLive is also false for a suspect one.
-	isPresent, isLive bool
+	// routerView may have outdated uplinks.
+	*routerView
+	// isPresent is false for an egress that is only retained.
+	isPresent bool
+	// rank has offlineRank unless the egress is present and not suspect, and drainingRank if its router is draining.
+	rank int
 }
 
-func (e egress) computeRank() (rank int) {
-	if !e.isLive {
-		rank += offlineRank
-	}
-	if e.node.draining {
-		rank += drainingRank
-	}
-	return rank
-}
+func (e egress) isLive() bool { return e.rank&offlineRank == 0 }
 
 // priority orders listeners. The least comes first.
 type priority struct {
@@ -75,155 +69,125 @@ type candidate struct {
 
 func (c *candidate) isDisabled() bool { return c.priority.rank >= disabledRank }
 
-// listBestEgresses returns the egresses of the least rank.
-func (c *candidate) listBestEgresses() []egress {
-	count := 1
-	for count < len(c.egresses) && c.egresses[count].computeRank() == c.egresses[0].computeRank() {
-		count++
-	}
-	return c.egresses[:count]
-}
-
-// tier holds the candidates of one priority, which includes their distance.
-type tier struct {
-	priority   priority
-	candidates []*candidate
-}
-
-// selectionInputs identifies everything that a selection depends on.
-type selectionInputs struct {
-	presenceVersion, accessVersion uint64
-	blocks                         *decision.Blocks
-	regions                        *regionDistances
-}
-
-// selection indexes one service's candidates. It is immutable, except for its cache of tiers.
+// selection holds one service's candidates. It is immutable.
 type selection struct {
-	inputs selectionInputs
-	// index is that of the snapshot that it was built from.
-	index uint64
+	// index, accessVersion and blocks are of the state that it was built from.
+	index, accessVersion uint64
+	blocks               *decision.Blocks
 	// hasExcluded means that policy denied a terminator. Any later index may allow it.
 	hasExcluded bool
-	// digest is Ticket.presence_digest.
-	digest uint64
-	// candidates is sorted by binding.
-	candidates []*candidate
-	// byRouter holds the candidates of the best priority among those that each router hosts.
-	byRouter map[ids.Router]tier
-	// tiers caches listTiers for each region.
-	tiers []atomic.Pointer[[]tier]
+	candidates  []*candidate
+	// change lets an ingress apply a listener's death or return without asking for the ticket.
+	change *wirev1.ServiceChange
 }
 
-// emptySelection is that of a service with no terminator.
-var emptySelection = &selection{}
-
-func (s *selection) isCurrent(inputs selectionInputs, index uint64) bool {
-	if s == nil || s.inputs != inputs {
+func (s *selection) isCurrent(state *decision.State) bool {
+	if s == nil || s.accessVersion != state.Snapshot.AccessVersion() || s.blocks != state.Blocks {
 		return false
 	}
 	// A later index may have allowed a terminator, whether it is this state's or the selection's.
-	return s.index == index || s.index < index && !s.hasExcluded
+	return s.index == state.Snapshot.Index() || s.index < state.Snapshot.Index() && !s.hasExcluded
 }
 
-func (n *Network) readSelection(layout *graph, state *decision.State, id ids.Service) *selection {
-	service := n.findService(id)
-	if service == nil {
-		return emptySelection
+// readSelection returns the selection for a ticket. One that is issued during the warm-up is checked after it.
+func (n *Network) readSelection(state *decision.State, id ids.Service) *selection {
+	if service := n.findService(id); service != nil && !n.IsWarmingUp() {
+		if current := service.selection.Load(); current.isCurrent(state) {
+			return current
+		}
 	}
-	index := state.Snapshot.Index()
-	inputs := selectionInputs{service.version.Load(), state.Snapshot.AccessVersion(), state.Blocks, layout.regions}
-	if current := service.selection.Load(); current.isCurrent(inputs, index) {
-		return current
-	}
-	service.buildMutex.Lock()
-	defer service.buildMutex.Unlock()
-	previous := service.selection.Load()
-	if inputs.presenceVersion = service.version.Load(); previous.isCurrent(inputs, index) {
-		return previous
-	}
-	built := buildSelection(layout, state, n.listCandidates(layout, service))
-	built.inputs = inputs
-	service.selection.Store(built)
-	if built.hasExcluded || previous != nil && previous.hasExcluded {
-		n.trackExclusion(id, previous, built)
-	}
-	return built
-}
-
-// trackExclusion announces a listener that a later state allows, because no Revocations names that.
-func (n *Network) trackExclusion(id ids.Service, previous, built *selection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if built.hasExcluded && n.findService(id) != nil {
-		n.excluding[id] = struct{}{}
-	} else {
-		delete(n.excluding, id)
-	}
-	if previous != nil && previous.digest != built.digest {
+	if n.IsWarmingUp() {
 		n.notices.services[id] = struct{}{}
 	}
+	return n.refreshSelection(state, n.getOrCreateService(id))
 }
 
-// listCandidates copies the listeners that have a live or retained egress, before any policy.
-func (n *Network) listCandidates(layout *graph, service *serviceState) []*candidate {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	candidates := make([]*candidate, 0, len(service.listeners))
+// refreshSelection returns the current selection of service. After the warm-up, it announces each one that differs from the last.
+func (n *Network) refreshSelection(state *decision.State, service *serviceState) *selection {
+	if !service.selection.Load().isCurrent(state) {
+		built := buildSelection(state, service)
+		if !built.change.EqualVT(service.change) && !n.IsWarmingUp() {
+			n.notices.services[service.id] = struct{}{}
+		}
+		if built.hasExcluded {
+			n.watchedServices[service.id] = service
+		}
+		service.change = built.change
+		service.selection.Store(built)
+	}
+	return service.selection.Load()
+}
+
+func buildSelection(state *decision.State, service *serviceState) *selection {
+	built := &selection{index: state.Snapshot.Index(), accessVersion: state.Snapshot.AccessVersion(), blocks: state.Blocks}
+	lost := slices.Clone(service.withdrawn)
 	for _, shared := range service.listeners {
-		added := &candidate{listener: &shared.Listener}
+		member := &candidate{listener: &shared.Listener}
 		for id, announced := range shared.terminators {
-			added.isDraining = added.isDraining || announced.isDraining
-			added.isUnhealthy = added.isUnhealthy || announced.isUnhealthy
-			reachable := announced.router.reachability.Load()
-			isPresent := reachable.alive && !announced.isOrphaned
-			if node := layout.nodes[id]; node != nil && (isPresent || announced.router.failure.retainedUntil != 0) {
-				added.egresses = append(added.egresses, egress{node, isPresent, isPresent && !reachable.isSuspect})
+			member.isDraining = member.isDraining || announced.isDraining
+			member.isUnhealthy = member.isUnhealthy || announced.isUnhealthy
+			if announced.isOrphaned || announced.router.isLost() {
+				lost = append(lost, announced.computeHash())
+			}
+			switch access, through := shared.NewAccess(id), announced.newEgress(); {
+			case !through.isPresent && announced.router.failure.retainedUntil == 0:
+			case state.Allows(&access):
+				member.egresses = append(member.egresses, through)
+			default:
+				built.hasExcluded = true
 			}
 		}
-		candidates = append(candidates, added)
-	}
-	return candidates
-}
-
-func buildSelection(layout *graph, state *decision.State, candidates []*candidate) *selection {
-	built := &selection{index: state.Snapshot.Index(), byRouter: map[ids.Router]tier{}, tiers: make([]atomic.Pointer[[]tier], layout.regions.count)}
-	for _, member := range candidates {
-		member.egresses = slices.DeleteFunc(member.egresses, func(through egress) bool {
-			access := member.listener.NewAccess(through.node.id)
-			isExcluded := !state.Allows(&access)
-			built.hasExcluded = built.hasExcluded || isExcluded
-			return isExcluded
-		})
 		if len(member.egresses) > 0 {
 			member.rankEgresses(state)
 			built.candidates = append(built.candidates, member)
 		}
 	}
-	slices.SortFunc(built.candidates, func(a, b *candidate) int { return cmp.Compare(a.listener.Binding, b.listener.Binding) })
-	for _, member := range built.candidates {
-		built.digest += member.computeDigest(len(built.candidates) > 1)
-		for _, through := range member.listBestEgresses() {
-			switch best, found := built.byRouter[through.node.id]; {
-			case !found || comparePriorities(member.priority, best.priority) < 0:
-				built.byRouter[through.node.id] = tier{member.priority, []*candidate{member}}
-			case member.priority == best.priority:
-				built.byRouter[through.node.id] = tier{best.priority, append(best.candidates, member)}
+	built.change = describeChange(service.id, built.candidates, lost)
+	return built
+}
+
+func (t *terminator) newEgress() egress {
+	view := t.router.view.Load()
+	through := egress{routerView: view, isPresent: view.isAlive && !t.isOrphaned}
+	if !through.isPresent || view.isSuspect {
+		through.rank += offlineRank
+	}
+	if view.isDraining {
+		through.rank += drainingRank
+	}
+	return through
+}
+
+func describeChange(id ids.Service, candidates []*candidate, lost []uint64) *wirev1.ServiceChange {
+	slices.Sort(lost)
+	change := &wirev1.ServiceChange{ServiceId: uint32(id), LostTerminators: lost[:min(len(lost), maxAnnouncedTerminators)]}
+	for _, member := range candidates {
+		change.PresenceDigest += member.computeDigest(len(candidates) > 1)
+		for _, through := range member.egresses {
+			if through.isLive() {
+				change.LiveTags = append(change.LiveTags, member.computeTag(through))
 			}
 		}
 	}
-	return built
+	if len(change.LiveTags) > maxAnnouncedTerminators {
+		change.LiveTags = nil
+	}
+	slices.Sort(change.LiveTags)
+	return change
 }
 
 // rankEgresses sorts the egresses, and sets the priority.
 func (c *candidate) rankEgresses(state *decision.State) {
 	slices.SortFunc(c.egresses, func(a, b egress) int {
-		return cmp.Or(cmp.Compare(a.computeRank(), b.computeRank()), cmp.Compare(a.node.id, b.node.id))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
 	})
 	var settings terminatorSettings = state.Snapshot.HostSettings(c.listener.Service, c.listener.Host)
 	if c.listener.Host == 0 {
 		settings = state.Snapshot.TerminatorByID(c.listener.Terminator)
 	}
-	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].computeRank(), int64(settings.GetCost()) * costUnitUs}
+	c.priority = priority{precedenceRanks[settings.GetPrecedence()] + c.egresses[0].rank, int64(settings.GetCost()) * costUnitUs}
 	if c.isUnhealthy {
 		c.priority.rank += unhealthyRank
 	}
@@ -235,8 +199,8 @@ func (c *candidate) rankEgresses(state *decision.State) {
 // computeTag returns TicketEgress.tag.
 func (c *candidate) computeTag(through egress) uint64 {
 	// The rank of the best egress depends on which routers are live, so that of a live through replaces it.
-	rank := c.priority.rank - c.egresses[0].computeRank() + egress{node: through.node, isLive: true}.computeRank()
-	return protocol.HashTerminator(c.listener.Binding, through.node.id) + protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(rank)))
+	rank := c.priority.rank - c.egresses[0].rank + through.rank&^offlineRank
+	return protocol.HashTerminator(c.listener.Binding, through.id) + protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(rank)))
 }
 
 // computeDigest covers the priority only if the service has other listeners. So the quick restart
@@ -244,46 +208,10 @@ func (c *candidate) computeTag(through egress) uint64 {
 func (c *candidate) computeDigest(hasAlternatives bool) uint64 {
 	digest := uint64(c.listener.Binding)
 	for _, through := range c.egresses {
-		digest += protocol.HashCircuit(uint64(through.node.id))
+		digest += protocol.HashCircuit(uint64(through.id))
 	}
 	if hasAlternatives || c.isDraining || c.isUnhealthy {
 		digest += protocol.HashCircuit(^(uint64(c.priority.cost)<<8 | uint64(c.priority.rank)))
 	}
 	return protocol.HashCircuit(digest)
-}
-
-// listTiers returns the candidates in order of preference for an ingress in region.
-func (s *selection) listTiers(region int) []tier {
-	if len(s.candidates) == 0 {
-		return nil
-	}
-	if cached := s.tiers[region].Load(); cached != nil {
-		return *cached
-	}
-	var tiers []tier
-	for _, member := range s.candidates {
-		distance := int64(math.MaxInt64)
-		for _, through := range member.listBestEgresses() {
-			distance = min(distance, s.inputs.regions.findCost(region, through.node.region))
-		}
-		key := priority{member.priority.rank, member.priority.cost + distance}
-		position, found := slices.BinarySearchFunc(tiers, key, func(existing tier, key priority) int { return comparePriorities(existing.priority, key) })
-		if !found {
-			tiers = slices.Insert(tiers, position, tier{priority: key})
-		}
-		tiers[position].candidates = append(tiers[position].candidates, member)
-	}
-	s.tiers[region].Store(&tiers)
-	return tiers
-}
-
-// findCandidate returns nil if no candidate has binding.
-func (s *selection) findCandidate(binding ids.Binding) *candidate {
-	position, found := slices.BinarySearchFunc(s.candidates, binding, func(member *candidate, binding ids.Binding) int {
-		return cmp.Compare(member.listener.Binding, binding)
-	})
-	if !found {
-		return nil
-	}
-	return s.candidates[position]
 }

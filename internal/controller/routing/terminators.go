@@ -2,11 +2,12 @@ package routing
 
 import (
 	"crypto/ed25519"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
+	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store/persistent"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -26,8 +27,9 @@ type terminatorKey struct {
 	binding ids.Binding
 }
 
-// terminator is one listener at one router. Only its flags change, under Network.mutex.
+// terminator is one listener at one router. Only isOrphaned changes, under Network.mutex.
 type terminator struct {
+	key      terminatorKey
 	listener *listener
 	router   *routerState
 	instance string
@@ -46,14 +48,17 @@ type listener struct {
 	terminators map[ids.Router]*terminator
 }
 
+// serviceState outlasts its last listener by hostReturnTimeout. It is guarded by Network.mutex, except for selection.
 type serviceState struct {
-	// listeners is guarded by Network.mutex, and is never empty.
+	id        ids.Service
 	listeners map[decision.ListenerClaim]*listener
-	// version counts the changes of presence. It is written under Network.mutex.
-	version atomic.Uint64
-	// buildMutex serializes the builds of selection.
-	buildMutex sync.Mutex
-	selection  atomic.Pointer[selection]
+	// changedAt is the last change of presence, and lostAt when the service last lost a listener, or 0.
+	changedAt, lostAt clock.Instant
+	// withdrawn holds the protocol.HashTerminator of the terminators that were removed in the current series of changes.
+	withdrawn []uint64
+	// selection is nil from a change of presence until the next refreshSelection. change is that of the last one.
+	selection atomic.Pointer[selection]
+	change    *wirev1.ServiceChange
 }
 
 func (n *Network) findService(id ids.Service) *serviceState {
@@ -66,17 +71,31 @@ func (n *Network) setService(id ids.Service, service *serviceState) {
 	n.services.Store(&services)
 }
 
-func (n *Network) invalidateService(id ids.Service) {
-	n.findService(id).version.Add(1)
+func (n *Network) getOrCreateService(id ids.Service) *serviceState {
+	if n.findService(id) == nil {
+		n.watchedServices[id] = &serviceState{id: id, change: &wirev1.ServiceChange{ServiceId: uint32(id)}, listeners: map[decision.ListenerClaim]*listener{}}
+		n.setService(id, n.watchedServices[id])
+	}
+	return n.findService(id)
+}
+
+func (n *Network) invalidateService(service *serviceState) {
+	now := n.options.ReadClock()
+	if now.Sub(service.changedAt) > hostReturnTimeout {
+		service.withdrawn = nil
+	}
+	service.changedAt = now
+	service.selection.Store(nil)
+	n.watchedServices[service.id] = service
 	n.terminatorVersion.Add(1)
-	if !n.isQuiet {
-		n.notices.services[id] = struct{}{}
+	if n.IsWarmingUp() && !n.isQuiet {
+		n.notices.services[service.id] = struct{}{}
 	}
 }
 
 func (n *Network) invalidateServices(router *routerState) {
 	for key := range router.terminators {
-		n.invalidateService(key.service)
+		n.invalidateService(n.findService(key.service))
 	}
 }
 
@@ -85,7 +104,9 @@ func (n *Network) invalidateServices(router *routerState) {
 func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 	r.update(func() {
 		network, router := r.network, r.router
-		network.isQuiet = report.Full && network.noteFirstReport(router)
+		if network.isQuiet = report.Full && router.presenceReporter.Load() == nil; network.isQuiet {
+			network.warmUp.arrivedAt = network.options.ReadClock()
+		}
 		defer func() { network.isQuiet = false }()
 		listed := make(map[terminatorKey]bool, len(report.Terminators))
 		for _, presence := range report.Terminators {
@@ -101,11 +122,7 @@ func (r *Reporter) ReportPresence(report *wirev1.PresenceReport) (err error) {
 		}
 		if report.Full {
 			router.presenceReporter.Store(r)
-			for key, announced := range router.terminators {
-				if !listed[key] && !announced.isOrphaned {
-					network.removeTerminator(router, key)
-				}
-			}
+			network.removeTerminators(router, func(announced *terminator) bool { return !listed[announced.key] && !announced.isOrphaned })
 		}
 	})
 	return err
@@ -136,57 +153,52 @@ func newClaim(router ids.Router, key terminatorKey, presence *wirev1.Presence) d
 }
 
 func (n *Network) putTerminator(router *routerState, key terminatorKey, presence *wirev1.Presence) {
-	claim := newClaim(router.id, key, presence)
-	if existing := router.terminators[key]; existing != nil && existing.listener.ListenerClaim == claim && existing.instance == presence.Instance {
-		if presence.IsDraining && !existing.isDraining || presence.IsUnhealthy && !existing.isUnhealthy {
-			n.listenerLostAt[key.service] = n.options.ReadClock()
-		}
-		if existing.isOrphaned || existing.isDraining != presence.IsDraining || existing.isUnhealthy != presence.IsUnhealthy {
-			existing.isUnhealthy = presence.IsUnhealthy
-			existing.isOrphaned = false
-			existing.isDraining = presence.IsDraining
-			n.invalidateService(key.service)
-		}
+	claim, service := newClaim(router.id, key, presence), n.getOrCreateService(key.service)
+	added := &terminator{
+		key: key, listener: service.listeners[claim], router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy,
+	}
+	switch existing := router.terminators[key]; {
+	case existing == nil:
+	case *existing == *added:
 		return
+	case existing.listener != added.listener:
+		n.removeTerminator(router, key)
+	case added.isDraining && !existing.isDraining || added.isUnhealthy && !existing.isUnhealthy:
+		service.lostAt = n.options.ReadClock()
 	}
-	n.removeTerminator(router, key)
-	service := n.findService(key.service)
-	if service == nil {
-		service = &serviceState{listeners: map[decision.ListenerClaim]*listener{}}
-		n.setService(key.service, service)
+	if added.listener == nil {
+		added.listener = &listener{Listener: decision.Listener{ListenerClaim: claim}, terminators: map[ids.Router]*terminator{}}
+		service.listeners[claim] = added.listener
 	}
-	shared := service.listeners[claim]
-	if shared == nil {
-		shared = &listener{Listener: decision.Listener{ListenerClaim: claim}, terminators: map[ids.Router]*terminator{}}
-		service.listeners[claim] = shared
-	}
-	if router.terminators == nil {
-		router.terminators = map[terminatorKey]*terminator{}
-	}
-	added := &terminator{listener: shared, router: router, instance: presence.Instance, isDraining: presence.IsDraining, isUnhealthy: presence.IsUnhealthy}
 	router.terminators[key] = added
-	shared.terminators[router.id] = added
-	n.invalidateService(key.service)
+	added.listener.terminators[router.id] = added
+	service.withdrawn = slices.DeleteFunc(service.withdrawn, func(hash uint64) bool { return hash == added.computeHash() })
+	n.invalidateService(service)
+}
+
+func (t *terminator) computeHash() uint64 { return protocol.HashTerminator(t.key.binding, t.router.id) }
+
+func (n *Network) removeTerminators(router *routerState, isRemoved func(*terminator) bool) {
+	for key, announced := range router.terminators {
+		if isRemoved(announced) {
+			n.removeTerminator(router, key)
+		}
+	}
 }
 
 func (n *Network) removeTerminator(router *routerState, key terminatorKey) {
-	removed := router.terminators[key]
+	removed, service := router.terminators[key], n.findService(key.service)
 	if removed == nil {
 		return
 	}
-	n.invalidateService(key.service)
+	n.invalidateService(service)
 	if !removed.isOrphaned {
-		n.listenerLostAt[key.service] = n.options.ReadClock()
+		service.lostAt = service.changedAt
 	}
-	n.notices.withdrawn[key.service] = append(n.notices.withdrawn[key.service], protocol.HashTerminator(key.binding, router.id))
+	service.withdrawn = append(service.withdrawn[max(0, len(service.withdrawn)+1-maxAnnouncedTerminators):], removed.computeHash())
 	delete(router.terminators, key)
 	delete(removed.listener.terminators, router.id)
-	service := n.findService(key.service)
 	if len(removed.listener.terminators) == 0 {
 		delete(service.listeners, removed.listener.ListenerClaim)
-	}
-	if len(service.listeners) == 0 {
-		n.setService(key.service, nil)
-		delete(n.excluding, key.service)
 	}
 }

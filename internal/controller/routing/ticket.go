@@ -31,21 +31,18 @@ type ListenerSigner interface {
 
 // TicketBatch builds the tickets of one reply, which share their route entries. It is not safe for concurrent use.
 type TicketBatch struct {
-	network *Network
-	state   *decision.State
-	signer  ListenerSigner
-	finder  routeFinder
-	now     clock.Instant
+	*routeFinder
+	state  *decision.State
+	signer ListenerSigner
+	now    clock.Instant
 	// Routes holds the entries that the tickets use.
-	Routes  []*wirev1.RouteEntry
-	entries map[routeKey]*wirev1.RouteEntry
+	Routes []*wirev1.RouteEntry
+	byKey  map[routeKey]*wirev1.RouteEntry
 }
 
 // NewTicketBatch returns an empty batch for ingress.
 func (n *Network) NewTicketBatch(state *decision.State, signer ListenerSigner, ingress ids.Router) *TicketBatch {
-	return &TicketBatch{
-		network: n, state: state, signer: signer, finder: n.newRouteFinder(ingress), now: n.options.ReadClock(), entries: map[routeKey]*wirev1.RouteEntry{},
-	}
+	return &TicketBatch{routeFinder: n.newRouteFinder(ingress), state: state, signer: signer, now: n.options.ReadClock(), byKey: map[routeKey]*wirev1.RouteEntry{}}
 }
 
 // Offer is a ticket, and what it can open.
@@ -65,63 +62,68 @@ func (b *TicketBatch) BuildOffer(id ids.Service, binding ids.Binding) (Offer, er
 	if err != nil {
 		return Offer{}, err
 	}
-	b.network.notePartialTicket(id)
-	listeners := b.network.readSelection(b.finder.graph, b.state, id)
+	listeners := b.network.readSelection(b.state, id)
 	offer := Offer{Ticket: &wirev1.Ticket{
 		ServiceId:            service.Id,
 		ServiceName:          service.Name,
 		ExpiryMs:             statement.ExpiryMs,
 		ServiceStatement:     statement.Encoded,
-		PresenceDigest:       listeners.digest,
+		PresenceDigest:       listeners.change.PresenceDigest,
+		IsPartial:            len(listeners.candidates) > maxTicketListeners,
 		CloseOnSessionExpiry: service.CloseOnSessionExpiry,
 	}}
-	if b.finder.ingress.node == nil {
+	if b.ingress == nil {
 		return offer, nil
 	}
-	rank, err := b.addPreferred(&offer, listeners, binding)
-	if named := listeners.findCandidate(binding); err == nil && named != nil && !listsBinding(offer.Ticket, binding) {
-		err = b.addListener(&offer, named, rank, true)
+	ranked, rank := b.sortCandidates(listeners.candidates), uint32(0)
+	for index, member := range ranked {
+		if index > 0 && member.priority != ranked[index-1].priority {
+			rank++
+		}
+		isNamed := member.listener.Binding == binding
+		if isNamed || len(offer.Ticket.Listeners) < maxTicketListeners || offer.Route == nil && index < maxExaminedListeners {
+			err = cmp.Or(err, b.addListener(&offer, member.candidate, rank, isNamed))
+		}
 	}
-	offer.Ticket.IsPartial = len(listeners.candidates) > maxTicketListeners
 	return offer, err
 }
 
-// addPreferred fills the ticket, and returns a rank after those that it used.
-func (b *TicketBatch) addPreferred(offer *Offer, listeners *selection, binding ids.Binding) (rank uint32, err error) {
-	ingress := b.finder.ingress.node
-	tiers := listeners.listTiers(ingress.region)
-	// At an equal priority, the ingress's own listeners come first.
-	if local, found := listeners.byRouter[ingress.id]; found && len(listeners.candidates) > 1 {
-		position, _ := slices.BinarySearchFunc(tiers, local, func(a, b tier) int { return comparePriorities(a.priority, b.priority) })
-		tiers = slices.Insert(slices.Clone(tiers), position, local)
-	}
-	examinedCount := 0
-	for _, members := range tiers {
-		// Each ingress starts elsewhere, so that the listeners of a tier share the load even if they do not all fit.
-		start := int(protocol.HashCircuit(uint64(ingress.id)) % uint64(len(members.candidates)))
-		for offset := range members.candidates {
-			isFull := len(offer.Ticket.Listeners) >= maxTicketListeners
-			if examinedCount++; isFull && (offer.Route != nil || examinedCount > maxExaminedListeners) {
-				return rank + 1, nil
-			}
-			member := members.candidates[(start+offset)%len(members.candidates)]
-			if listsBinding(offer.Ticket, member.listener.Binding) {
-				continue
-			}
-			if err := b.addListener(offer, member, rank, member.listener.Binding == binding); err != nil {
-				return rank, err
+// rankedCandidate has a priority that includes the distance from one ingress.
+type rankedCandidate struct {
+	*candidate
+	priority priority
+	// order differs for each ingress, so that the listeners of one priority share the load even if they do not all fit.
+	order uint64
+}
+
+func (b *TicketBatch) sortCandidates(candidates []*candidate) []rankedCandidate {
+	ranked := make([]rankedCandidate, len(candidates))
+	for index, member := range candidates {
+		distance := int64(maxRoundTripUs)
+		for _, through := range member.egresses {
+			switch {
+			case through.rank > member.egresses[0].rank:
+			case through.id == b.ingress.id:
+				// At an equal priority, the ingress's own listeners come first.
+				distance = -1
+			default:
+				distance = min(distance, b.graph.findDistance(b.ingress.region, through.region))
 			}
 		}
-		rank++
+		order := protocol.HashCircuit(uint64(member.listener.Binding) ^ protocol.HashCircuit(uint64(b.ingress.id)))
+		ranked[index] = rankedCandidate{member, priority{member.priority.rank, member.priority.cost + distance}, order}
 	}
-	return rank, nil
+	slices.SortFunc(ranked, func(a, b rankedCandidate) int {
+		return cmp.Or(comparePriorities(a.priority, b.priority), cmp.Compare(a.order, b.order))
+	})
+	return ranked
 }
 
 func listsBinding(ticket *wirev1.Ticket, binding ids.Binding) bool {
 	return slices.ContainsFunc(ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Binding == uint64(binding) })
 }
 
-// addListener skips a forged listener. In a full ticket, a usable one replaces the last, and the named one is added.
+// addListener skips a forged listener. To a full ticket it adds only the named one, or a usable one.
 func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, isNamed bool) error {
 	statement, err := b.signer.SignListener(b.state, member.listener)
 	if apierror.CodeOf(err) == apierror.InvalidArgument {
@@ -131,13 +133,13 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	}
 	ticket := offer.Ticket
 	egresses := b.selectEgresses(member)
-	key := routeKey{first: egresses[0].node.id}
-	if len(egresses) > 1 {
-		key.second = egresses[1].node.id
+	var key routeKey
+	for index, through := range egresses {
+		key[index] = through.id
 	}
-	entry, isKnown := b.entries[key]
+	entry, isKnown := b.byKey[key]
 	if !isKnown {
-		entry = b.finder.findEntry(key, constraints{})
+		entry = b.findEntry(key, nil)
 	}
 	isPresent := slices.ContainsFunc(egresses, func(through egress) bool { return through.isPresent })
 	takesDial := isPresent && (isNamed || !member.isDisabled() && !member.isUnhealthy)
@@ -147,14 +149,11 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	}
 	isUsable := takesDial && len(routes) > 0
 	offer.hasListener = offer.hasListener || takesDial
-	if len(ticket.Listeners) >= maxTicketListeners && !isNamed {
-		if !isUsable {
-			return nil
-		}
-		ticket.Listeners = ticket.Listeners[:maxTicketListeners-1]
+	if len(ticket.Listeners) >= maxTicketListeners && !isNamed && !isUsable {
+		return nil
 	}
 	if !isKnown {
-		b.entries[key] = entry
+		b.byKey[key] = entry
 		b.Routes = append(b.Routes, entry)
 	}
 	if isUsable && offer.Route == nil {
@@ -162,9 +161,7 @@ func (b *TicketBatch) addListener(offer *Offer, member *candidate, rank uint32, 
 	}
 	// A statement that is reused expires a little before the deadline.
 	ticket.ExpiryMs = min(ticket.ExpiryMs, statement.ExpiryMs)
-	listed := b.describeListener(member, egresses, statement, rank)
-	listed.IsRetained = !slices.ContainsFunc(egresses, func(through egress) bool { return through.isLive })
-	ticket.Listeners = append(ticket.Listeners, listed)
+	ticket.Listeners = append(ticket.Listeners, b.describeListener(member, egresses, statement, rank))
 	return nil
 }
 
@@ -176,6 +173,7 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 		Statement:     statement.Encoded,
 		Rank:          rank,
 		Egresses:      make([]*wirev1.TicketEgress, len(egresses)),
+		IsRetained:    !slices.ContainsFunc(egresses, egress.isLive),
 		TerminatorId:  claim.Terminator,
 		HostKeyPrefix: token.KeyPrefix([]byte(claim.HostKey)),
 	}
@@ -184,14 +182,14 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 	}
 	pass := token.Pass{
 		Controller: b.network.options.Controller,
-		Ingress:    b.finder.ingress.id,
+		Ingress:    b.ingress.id,
 		Service:    claim.Service,
 		Binding:    claim.Binding,
 		ExpiresAt:  time.UnixMilli(statement.ExpiryMs),
 	}
 	for i, through := range egresses {
-		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.node.id), Tag: member.computeTag(through), IsUnheard: !through.node.state.isHeard(b.now)}
-		if key := b.network.readPassKey(through.node); key != nil {
+		listed.Egresses[i] = &wirev1.TicketEgress{RouterId: uint32(through.id), Tag: member.computeTag(through), IsUnheard: !through.isHeard(b.now)}
+		if key, err := through.readPassKey(); err == nil {
 			listed.Egresses[i].Pass = key.AppendSealed(make([]byte, 0, token.PassSize), pass)
 		}
 	}
@@ -202,17 +200,17 @@ func (b *TicketBatch) describeListener(member *candidate, egresses []egress, sta
 func (b *TicketBatch) selectEgresses(member *candidate) []egress {
 	egresses := slices.Clone(member.egresses)
 	if len(egresses) > 2 {
-		costs := make(map[*node]int64, len(egresses))
+		costs := make(map[ids.Router]int64, len(egresses))
 		for _, through := range egresses {
-			costs[through.node] = infiniteCost
-			if found := b.finder.findPath(through.node.id, constraints{}); !found.isEmpty() {
-				costs[through.node] = found.cost + int64(through.computeRank())*drainingCostUs
+			costs[through.id] = infiniteCost
+			if found := b.findPath(b.network.readRouter(through.id), allowAll); found != nil {
+				costs[through.id] = found.cost + int64(through.rank)*drainingCostUs
 			}
 		}
-		slices.SortStableFunc(egresses, func(a, b egress) int { return cmp.Compare(costs[a.node], costs[b.node]) })
+		slices.SortStableFunc(egresses, func(a, b egress) int { return cmp.Compare(costs[a.id], costs[b.id]) })
 		egresses = egresses[:2]
 	}
-	slices.SortFunc(egresses, func(a, b egress) int { return cmp.Compare(a.node.id, b.node.id) })
+	slices.SortFunc(egresses, func(a, b egress) int { return cmp.Compare(a.id, b.id) })
 	return egresses
 }
 
@@ -224,24 +222,15 @@ func (b *TicketBatch) CheckOffer(offer *Offer) error {
 	}
 	name := offer.Ticket.ServiceName
 	if offer.hasListener {
-		return b.state.NewError(apierror.NoPath, "router %q has no path to a terminator of service %q", b.state.Snapshot.Router(b.finder.ingress.node.id).GetName(), name)
+		return b.state.NewError(apierror.NoPath, "router %q has no path to a terminator of service %q", b.state.Snapshot.Router(b.ingress.id).GetName(), name)
 	}
 	err := apierror.New(apierror.NoTerminator, "service %q has no online terminator", name).WithIndex(b.state.Snapshot.Index())
 	b.network.mutex.Lock()
-	_, hasLostListener := b.network.listenerLostAt[ids.Service(offer.Ticket.ServiceId)]
+	lostAt := b.network.getOrCreateService(ids.Service(offer.Ticket.ServiceId)).lostAt
 	b.network.mutex.Unlock()
+	hasLostListener := lostAt != 0 && b.now.Sub(lostAt) <= hostReturnTimeout
 	if hasLostListener || slices.ContainsFunc(offer.Ticket.Listeners, func(listed *wirev1.TicketListener) bool { return listed.Weight > 0 && listed.IsRetained }) {
 		err.RetryAfter = hostRetryDelay
 	}
 	return err
-}
-
-// readPassKey returns nil if the router has no usable exchange key. It then refuses every pass anyway.
-func (n *Network) readPassKey(router *node) *token.PassKey {
-	key := router.passKey.Load()
-	if key == nil {
-		key, _ = token.DerivePassKey(n.options.ExchangeKey, router.exchangeKey, n.options.ClusterID)
-		router.passKey.Store(key)
-	}
-	return key
 }

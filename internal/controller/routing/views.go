@@ -55,10 +55,11 @@ type TerminatorStatus struct {
 // ListRouters is sorted by ID.
 func (n *Network) ListRouters() []RouterStatus {
 	n.mutex.Lock()
-	statuses := make([]RouterStatus, 0, len(n.routers))
-	for _, router := range n.routers {
+	defer n.mutex.Unlock()
+	statuses := make([]RouterStatus, 0, len(n.sortedRouters))
+	for _, router := range n.sortedRouters {
 		status := RouterStatus{
-			ID: router.id, Connected: router.reporter != nil, Alive: router.reachability.Load().alive,
+			ID: router.id, Connected: router.reporter != nil, Alive: router.view.Load().isAlive,
 			Address: router.address, Version: router.version, Incarnation: router.incarnation,
 		}
 		load := router.load.Load()
@@ -70,8 +71,6 @@ func (n *Network) ListRouters() []RouterStatus {
 		}
 		statuses = append(statuses, status)
 	}
-	n.mutex.Unlock()
-	slices.SortFunc(statuses, func(a, b RouterStatus) int { return cmp.Compare(a.ID, b.ID) })
 	return statuses
 }
 
@@ -86,10 +85,10 @@ func (n *Network) ListLinks(plan *Plan) []LinkStatus {
 		}
 	}
 	n.mutex.Lock()
-	for _, router := range n.routers {
-		for neighborID := range router.reportedBy {
-			if roundTripUs, up := evaluateLink(router, n.routers[neighborID]); up {
-				key := newLinkKey(router.id, neighborID)
+	for _, router := range n.sortedRouters {
+		for _, peer := range n.transitRouters {
+			if roundTripUs, up := evaluateLink(router, peer); up {
+				key := newLinkKey(router.id, peer.id)
 				link := cmp.Or(links[key], LinkStatus{From: key.first, To: key.second})
 				link.Up, link.RoundTrip = true, time.Duration(roundTripUs)*time.Microsecond
 				links[key] = link
@@ -133,7 +132,7 @@ func (n *Network) ListTerminators(state *decision.State, service ids.Service) []
 			Host:        claim.Host,
 			Router:      router,
 			Instance:    member.instance,
-			Online:      member.router.reachability.Load().alive && !member.isOrphaned && !member.isUnhealthy,
+			Online:      member.router.view.Load().isAlive && !member.isOrphaned && !member.isUnhealthy,
 			Allowed:     state.Allows(&access),
 			Provisional: claim.Host != 0 && !state.Snapshot.HasTerminatorRecord(claim.Service, claim.Host, router, member.instance),
 		}

@@ -1,11 +1,11 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
 const (
@@ -19,23 +19,10 @@ const (
 type warmUp struct {
 	// readyAt is when the controller was first ready, or 0. arrivedAt is the last first report.
 	readyAt, arrivedAt clock.Instant
-	// reportedCount is the number of routers that have sent a full PresenceReport.
-	reportedCount int
 }
 
 // IsWarmingUp reports whether missing presence may only be late.
 func (n *Network) IsWarmingUp() bool { return !n.isWarm.Load() }
-
-// noteFirstReport returns whether router's full report only fills this controller's view.
-func (n *Network) noteFirstReport(router *routerState) bool {
-	if router.hasReported || n.isWarm.Load() {
-		return false
-	}
-	router.hasReported = true
-	n.warmUp.reportedCount++
-	n.warmUp.arrivedAt = n.options.ReadClock()
-	return true
-}
 
 // advanceWarmUp ends the warm-up once every enrolled router has reported, or no more do.
 func (n *Network) advanceWarmUp(state *decision.State, now clock.Instant) {
@@ -46,21 +33,9 @@ func (n *Network) advanceWarmUp(state *decision.State, now clock.Instant) {
 	if progress.readyAt == 0 {
 		progress.readyAt = now
 	}
-	enrolledCount := 0
-	for router := range state.Snapshot.Routers() {
-		if len(router.PublicKey) > 0 {
-			enrolledCount++
-		}
-	}
+	isComplete := !slices.ContainsFunc(n.sortedRouters, func(router *routerState) bool {
+		return len(router.committed.PublicKey) > 0 && router.presenceReporter.Load() == nil
+	})
 	isQuiet := now.Sub(max(progress.readyAt, progress.arrivedAt)) > warmUpQuietTime
-	n.isWarm.Store(progress.reportedCount >= enrolledCount || isQuiet || now.Sub(progress.readyAt) > maxWarmUpDuration)
-}
-
-// notePartialTicket has a ticket that was issued during the warm-up checked after it.
-func (n *Network) notePartialTicket(id ids.Service) {
-	if n.IsWarmingUp() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.notices.services[id] = struct{}{}
-	}
+	n.isWarm.Store(isComplete || isQuiet || now.Sub(progress.readyAt) > maxWarmUpDuration)
 }
