@@ -98,6 +98,11 @@ func (e *routeEntry) isImprovedBy(received []*wirev1.Route) bool {
 	return false
 }
 
+// hasFailedRoute reports whether a route has delivered nothing since the end of its last downTime.
+func (e *routeEntry) hasFailedRoute() bool {
+	return e.routes[0].downUntil > e.routes[0].receivedAt || e.routes[1].downUntil > e.routes[1].receivedAt
+}
+
 // hasDetour reports whether the entry's routes are slower than they have been, or predate a link.
 func (e *routeEntry) hasDetour() bool { return e.sumRoundTrips() > e.leastRoundTrips+answerMargin/4 }
 
@@ -217,12 +222,13 @@ func (t *Ingress) replaceRoutes(now clock.Instant, entry *routeEntry, received [
 		if err != nil || path.Source() != t.Self {
 			continue
 		}
+		roundTrip := time.Duration(candidate.RoundTripUs) * time.Microsecond
 		if index := entry.findPath(path); index >= 0 {
 			isKept[index] = true
 			entry.routes[index].isDraining = candidate.IsDraining
-			entry.routes[index].roundTrip = time.Duration(candidate.RoundTripUs) * time.Microsecond
+			entry.routes[index].roundTrip = roundTrip
 		} else {
-			added = append(added, route{path: path, roundTrip: time.Duration(candidate.RoundTripUs) * time.Microsecond, isDraining: candidate.IsDraining})
+			added = append(added, route{path: path, roundTrip: roundTrip, isDraining: candidate.IsDraining})
 		}
 	}
 	if len(added) == 0 {
@@ -394,7 +400,7 @@ func (t *Ingress) recheckRoutes(now clock.Instant, changes *wirev1.Changes) {
 		t.newLinksAt = now
 		for _, entry := range t.routeEntries.Values() {
 			isDraining := entry.routes[0].isDraining || entry.routes[1].isDraining
-			if !entry.isComplete() || isDraining || entry.routes[0].downUntil > entry.routes[0].receivedAt || entry.routes[1].downUntil > entry.routes[1].receivedAt {
+			if !entry.isComplete() || isDraining || entry.hasFailedRoute() {
 				t.routeRefreshes.Add(entry, now)
 			}
 		}

@@ -155,7 +155,7 @@ func (t *Ingress) giveUpOpens(target *listener) {
 // handleListingChange follows a ticket or an announcement that adds or removes the listener, or changes isRetained.
 func (t *Ingress) handleListingChange(now clock.Instant, target *listener) {
 	if !target.isOffline() {
-		if routes := target.routes.routes; routes[0].downUntil > routes[0].receivedAt || routes[1].downUntil > routes[1].receivedAt {
+		if target.routes.hasFailedRoute() {
 			t.requestRoutes(now, target.routes)
 		}
 		t.reprobeListener(now, target)
