@@ -32,8 +32,8 @@ func getAssociationKey(header *protocol.Header) associationKey {
 type association struct {
 	associationKey
 	listener *Listener
-	// streams maps circuit sequences to slots of Listener.streams, and so has no pointers. It includes ended streams.
-	streams ordered.Map[uint64, uint32]
+	// streams is keyed by circuit sequence. It includes ended streams.
+	streams ordered.Map[uint64, *hostEnd]
 	// paths leads from the listener's routers to the ingress, and is indexed like routes.
 	paths  [stream.MaxRouteCount]protocol.Path
 	routes stream.Routes
@@ -52,14 +52,6 @@ type association struct {
 	audit  auditState
 	// timer fires by expiresAt and by audit.dueAt.
 	timer clock.Timer
-}
-
-// findStream returns the stream on a circuit, or nil.
-func (a *association) findStream(sequence uint64) *hostEnd {
-	if !a.streams.Has(sequence) {
-		return nil
-	}
-	return a.listener.streams.getSlot(a.streams.Get(sequence))
 }
 
 // getOrCreateAssociation returns the association of header.
@@ -151,9 +143,9 @@ func (a *association) updateBusyStreams(now clock.Instant) {
 
 // visitStreams calls visit, in steps, at least once for each stream that stays on its circuit.
 func (a *association) visitStreams(now clock.Instant, visit func(now clock.Instant, host *hostEnd)) {
-	visitInSteps(a.listener.endpoint, now, &a.streams, stepSize, func(now clock.Instant, slots []uint32) {
-		for _, slot := range slots {
-			if host := a.listener.streams.getSlot(slot); host != nil && host.association == a {
+	visitInSteps(a.listener.endpoint, now, &a.streams, stepSize, func(now clock.Instant, hosts []*hostEnd) {
+		for _, host := range hosts {
+			if host.association == a {
 				visit(now, host)
 			}
 		}

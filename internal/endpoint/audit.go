@@ -48,8 +48,8 @@ func (a *association) handleTimer(now clock.Instant) {
 		cause := apierror.New(apierror.CircuitLost, "the client's ingress router_id=%d is gone, and the client did not resume", a.ingress)
 		// The timer is due again until no stream is left.
 		for range min(a.streams.Len(), stepSize) {
-			if slots := a.streams.Values(); len(slots) > 0 {
-				host := l.streams.getSlot(slots[len(slots)-1])
+			if hosts := a.streams.Values(); len(hosts) > 0 {
+				host := hosts[len(hosts)-1]
 				host.leaveCircuit()
 				host.Fail(now, cause)
 			}
@@ -68,7 +68,7 @@ func (a *association) handleTimer(now clock.Instant) {
 // sendAudit lists the open streams' circuits, on another route than the last time.
 func (a *association) sendAudit(now clock.Instant) {
 	a.audit.unanswered = a.audit.unanswered[:0]
-	if !slices.ContainsFunc(a.streams.Values(), func(slot uint32) bool { return a.listener.streams.getSlot(slot).usesCircuit() }) {
+	if !slices.ContainsFunc(a.streams.Values(), (*hostEnd).usesCircuit) {
 		a.scheduleAudit(now)
 		return
 	}
@@ -80,8 +80,8 @@ func (a *association) sendAudit(now clock.Instant) {
 	}
 	a.audit.dueAt = now.Add(auditRetryInterval)
 	a.audit.retryCount++
-	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, slots []uint32) {
-		a.sendAuditMessage(now, flags, slots)
+	visitInSteps(a.listener.endpoint, now, &a.streams, protocol.MaxAuditSize, func(now clock.Instant, hosts []*hostEnd) {
+		a.sendAuditMessage(now, flags, hosts)
 	})
 }
 
@@ -93,12 +93,12 @@ type auditBuffer struct {
 
 var auditBufferPool = sync.Pool{New: func() any { return &auditBuffer{} }}
 
-func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, slots []uint32) {
+func (a *association) sendAuditMessage(now clock.Instant, flags protocol.Flags, hosts []*hostEnd) {
 	buffer := auditBufferPool.Get().(*auditBuffer)
 	defer auditBufferPool.Put(buffer)
 	audit := &wirev1.Audit{Circuits: buffer.listed[:0]}
-	for index, slot := range slots {
-		if host := a.listener.streams.getSlot(slot); host.usesCircuit() {
+	for index, host := range hosts {
+		if host.usesCircuit() {
 			buffer.circuits[index] = wirev1.AuditedCircuit{
 				Sequence: host.sequence, IdentityId: uint32(host.caller.Identity), KeyPrefix: host.caller.KeyPrefix, Index: host.index,
 			}
@@ -158,7 +158,7 @@ func (a *association) closeCircuits(now clock.Instant, sequences []uint64, cause
 		resumeWithin = a.expiresAt.Sub(now)
 	}
 	for _, sequence := range sequences {
-		if host := a.findStream(sequence); host != nil {
+		if host := a.streams.Get(sequence); host != nil {
 			host.closeCircuit(now, cause, resumeWithin)
 		}
 	}

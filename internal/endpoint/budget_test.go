@@ -71,8 +71,8 @@ func TestHandshakeFloodDelaysOnlyItsIdentity(t *testing.T) {
 	if elapsed := n.runUntil(time.Minute, other.IsAccepted); elapsed > testRoundTrip+11*time.Millisecond {
 		t.Errorf("elapsed=%s", elapsed)
 	}
-	if n.run(5 * time.Second); len(n.accepted) != 101 || n.listener.sessions.count() != 101 {
-		t.Errorf("accepted_count=%d session_count=%d, expected 101", len(n.accepted), n.listener.sessions.count())
+	if n.run(5 * time.Second); len(n.accepted) != 101 || n.listener.sessions.Len() != 101 {
+		t.Errorf("accepted_count=%d session_count=%d, expected 101", len(n.accepted), n.listener.sessions.Len())
 	}
 }
 

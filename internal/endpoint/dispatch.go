@@ -58,7 +58,7 @@ func (l *Listener) handleSegment(now clock.Instant, flags protocol.Flags, header
 // findStream returns the stream on the circuit of header, or nil.
 func (l *Listener) findStream(header *protocol.Header) *hostEnd {
 	if found := l.associations.Get(getAssociationKey(header)); found != nil {
-		return found.findStream(header.Sequence)
+		return found.streams.Get(header.Sequence)
 	}
 	return nil
 }
@@ -101,14 +101,14 @@ func (l *Listener) handleOpen(now clock.Instant, flags protocol.Flags, header *p
 	if envelope.Parse(segment) != nil || !envelope.IsOpen() || len(segment) > protocol.MaxOpenSize || l.service == 0 {
 		return
 	}
-	if host := l.streams.get(envelope.Stream); host != nil {
+	if host := l.streams.Get(envelope.Stream); host != nil {
 		// The second copy of the first open brings nothing new, so it is not decrypted.
 		if isSecondCopy := envelope.Counter == 1 && (host.active == nil || host.active.machine.IsNewest(2)); !isSecondCopy {
 			l.deliverSegment(now, flags, header, host, &envelope)
 		}
 		return
 	}
-	found := l.sessions.get(envelope.Stream.Session)
+	found := l.sessions.Get(envelope.Stream.Session)
 	switch {
 	case found == nil && envelope.Form == secure.FormHello:
 		l.holdOpen(now, flags, header, &envelope, segment)
@@ -147,7 +147,7 @@ func (l *Listener) admitOpen(now clock.Instant, flags protocol.Flags, header *pr
 	host.initialize(host, true, incoming.Has(stream.FlagPacketFlow), incoming.Destination)
 	host.id = envelope.Stream
 	host.key = open.key
-	l.streams.add(host.id, host)
+	l.streams.Set(host.id, host)
 	l.openCount++
 	l.endpoint.charge(source.account, usage{streamCount: 1})
 	owner := l.getOrCreateAssociation(now, header)

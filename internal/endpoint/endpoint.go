@@ -65,7 +65,7 @@ type Endpoint struct {
 
 	listeners ordered.Map[ids.Binding, *Listener]
 	// accounts holds each identity that has a stream or a handshake at a listener.
-	accounts table[ids.Identity, account]
+	accounts ordered.Map[ids.Identity, *account]
 	// usage is the sum over accounts.
 	usage usage
 	// scheduler admits handshakes and new streams. It is nil until the first listener.
@@ -134,10 +134,10 @@ type account struct {
 
 // getOrCreateAccount returns the account of identity. The caller must call charge.
 func (e *Endpoint) getOrCreateAccount(identity ids.Identity) *account {
-	found := e.accounts.get(identity)
+	found := e.accounts.Get(identity)
 	if found == nil {
 		found = &account{Account: stream.Account{Budget: &e.budget}, identity: identity}
-		e.accounts.add(identity, found)
+		e.accounts.Set(identity, found)
 	}
 	return found
 }
@@ -150,7 +150,7 @@ func (e *Endpoint) charge(payer *account, change usage) {
 		total.heldSize += change.heldSize
 	}
 	if payer.usage == (usage{}) {
-		e.accounts.remove(payer.identity)
+		e.accounts.Delete(payer.identity)
 	}
 }
 

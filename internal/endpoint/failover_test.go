@@ -65,8 +65,8 @@ func TestConnectNeedsFiveFrames(t *testing.T) {
 			t.Errorf("caller = %+v", caller)
 		}
 	}
-	if n.listener.sessions.count() != 1 {
-		t.Errorf("handshake_count=%d, expected 1", n.listener.sessions.count())
+	if n.listener.sessions.Len() != 1 {
+		t.Errorf("handshake_count=%d, expected 1", n.listener.sessions.Len())
 	}
 }
 

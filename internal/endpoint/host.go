@@ -81,7 +81,7 @@ func (h *hostEnd) attach(now clock.Instant, owner *association, route stream.Rou
 	h.sequence = header.Sequence
 	h.index = header.Index
 	h.active.expiresAt = clock.Never
-	owner.streams.Set(h.sequence, h.listener.streams.findSlot(h.id))
+	owner.streams.Set(h.sequence, h)
 	h.activate().Attach(now, &owner.routes, route, max(header.RoundTrip, open.RoundTrip))
 }
 

@@ -68,7 +68,7 @@ func TestLongWorkProceedsInSteps(t *testing.T) {
 				n.connectQuickly()
 			}
 			start(n)
-			countAll := func() int { return n.listener.openCount + n.listener.streams.count() + n.listener.sessions.count() }
+			countAll := func() int { return n.listener.openCount + n.listener.streams.Len() + n.listener.sessions.Len() }
 			for end := n.now.Add(time.Hour); countAll() > 0; {
 				if n.now = max(n.now, n.timers.Deadline()); n.now > end {
 					t.Fatalf("remaining_count=%d after an hour", countAll())

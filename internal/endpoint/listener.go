@@ -59,14 +59,14 @@ type Listener struct {
 	handshakes map[secure.SessionID]*handshake
 	// heldCircuits holds the circuits of their opens that the ingress has not closed.
 	heldCircuits map[ids.Circuit]struct{}
-	sessions     table[secure.SessionID, session]
+	sessions     ordered.Map[secure.SessionID, *session]
 	// sessionQueue holds sessions, oldest first.
 	sessionQueue fifo.Queue[*session]
 	// forgottenBeforeMs is the latest token expiry of a session that was removed.
 	forgottenBeforeMs int64
 
 	// streams holds the open streams, which number openCount, and those in endedQueue.
-	streams    table[secure.StreamID, hostEnd]
+	streams    ordered.Map[secure.StreamID, *hostEnd]
 	openCount  int
 	endedQueue fifo.Queue[endedStream]
 	// sweepTimer is scheduled while either queue has an entry.
@@ -167,7 +167,7 @@ func (l *Listener) Close(now clock.Instant, cause error) {
 	}
 	l.isClosed = true
 	l.isDraining = true
-	for _, host := range l.streams.listValues() {
+	for _, host := range l.streams.CloneValues() {
 		host.Fail(now, cause)
 		l.removeStream(host)
 	}
@@ -251,7 +251,7 @@ func (l *Listener) removeStream(host *hostEnd) {
 	l.endpoint.config.Timers.Cancel(&host.active.timer)
 	host.key = secure.StreamKey{}
 	host.session = nil
-	l.streams.remove(host.id)
+	l.streams.Delete(host.id)
 }
 
 // sweep removes up to stepSize ended streams and expired sessions.

@@ -80,14 +80,14 @@ func (s *session) sealRefusal(number uint32, cause error) []byte {
 
 func (l *Listener) removeOldestSession() {
 	removed := l.sessionQueue.Pop()
-	l.sessions.remove(removed.keys.ID)
+	l.sessions.Delete(removed.keys.ID)
 	l.forgottenBeforeMs = max(l.forgottenBeforeMs, removed.tokenExpiryMs)
 	l.endpoint.charge(removed.account, usage{sessionCount: -1})
 }
 
 func (l *Listener) addSession(now clock.Instant, added *session, payer *account) {
 	added.account = payer
-	l.sessions.add(added.keys.ID, added)
+	l.sessions.Set(added.keys.ID, added)
 	l.sessionQueue.Push(added)
 	l.endpoint.charge(payer, usage{sessionCount: 1})
 	l.endpoint.config.Timers.ScheduleBy(&l.sweepTimer, now.Add(sessionRetention))

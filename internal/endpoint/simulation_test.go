@@ -242,8 +242,8 @@ func runSimulation(t *testing.T, seed uint64) (trace uint64) {
 		s.deliver(frame)
 	}
 	s.run(20 * time.Minute)
-	if s.timers.Deadline() != clock.Never || s.listener.sessions.count() > 0 || s.host.accounts.count() > 0 {
-		t.Errorf("a timer, %d sessions or %d accounts remain", s.listener.sessions.count(), s.host.accounts.count())
+	if s.timers.Deadline() != clock.Never || s.listener.sessions.Len() > 0 || s.host.accounts.Len() > 0 {
+		t.Errorf("a timer, %d sessions or %d accounts remain", s.listener.sessions.Len(), s.host.accounts.Len())
 	}
 	return s.trace
 }
@@ -270,8 +270,8 @@ func (x *transfer) check() error {
 }
 
 func (n *network) checkReleased() {
-	if n.listener.streams.count() > 0 || n.host.usage.streamCount != 0 || n.host.usage.heldSize != 0 {
-		n.Errorf("the listener still has %d streams, usage = %+v", n.listener.streams.count(), n.host.usage)
+	if n.listener.streams.Len() > 0 || n.host.usage.streamCount != 0 || n.host.usage.heldSize != 0 {
+		n.Errorf("the listener still has %d streams, usage = %+v", n.listener.streams.Len(), n.host.usage)
 	}
 	for _, each := range append(n.clients, n.host) {
 		if size := each.budget.Used(); size != 0 {

@@ -115,7 +115,7 @@ func (e *Endpoint) splitAttributes(caller *secure.Caller) (kept []string, keptMa
 // sweepAttributes resets the streams that have presented a lost attribute, and forgets the losses that no valid token predates.
 func (e *Endpoint) sweepAttributes(now clock.Instant) {
 	for _, listener := range e.listeners.CloneValues() {
-		for _, host := range listener.streams.listValues() {
+		for _, host := range listener.streams.CloneValues() {
 			conn, isConn := host.observer.(*Conn)
 			if !isConn || conn.presentedMask == 0 || e.attributeLosses[host.caller.Identity].statement == nil {
 				continue
