@@ -61,8 +61,8 @@ func mustSucceed[T any](value T, err error) T {
 type StreamKey struct {
 	// first is the AES key of epoch 0, which most streams never leave. secret yields those of the others.
 	first, secret secret
-	// expanded is nil until the key is used, and after Evict.
-	expanded *expandedKey
+	// expanded is indexed by Direction, since each has its own epoch. It is nil until the key is used, and after Evict.
+	expanded *[2]expandedKey
 }
 
 // expandedKey takes 1.3 KB, twice as much as the rest of an idle stream, and under 1 µs to rebuild.
@@ -71,19 +71,25 @@ type expandedKey struct {
 	aead  cipher.AEAD
 }
 
-func (k *StreamKey) getOrCreateCipher(counter uint64) cipher.AEAD {
-	if epoch := counter >> epochShift; k.expanded == nil || k.expanded.epoch != epoch {
-		key := k.first
-		if epoch > 0 {
-			key = k.secret.derive(labelEpoch, epoch)
-		}
-		k.expanded = &expandedKey{epoch: epoch, aead: key.newCipher()}
+func (k *StreamKey) getOrCreateCipher(direction Direction, counter uint64) cipher.AEAD {
+	if k.expanded == nil {
+		k.expanded = new([2]expandedKey)
 	}
-	return k.expanded.aead
+	own, other := &k.expanded[direction], k.expanded[1-direction]
+	switch epoch := counter >> epochShift; {
+	case own.aead != nil && own.epoch == epoch:
+	case other.aead != nil && other.epoch == epoch:
+		*own = other
+	case epoch == 0:
+		*own = expandedKey{epoch, k.first.newCipher()}
+	default:
+		*own = expandedKey{epoch, k.secret.derive(labelEpoch, epoch).newCipher()}
+	}
+	return own.aead
 }
 
 // Expand does the work of the key's first use.
-func (k *StreamKey) Expand() { k.getOrCreateCipher(0) }
+func (k *StreamKey) Expand() { k.getOrCreateCipher(FromClient, 0) }
 
 // Evict releases the memory that an idle stream does not need.
 func (k *StreamKey) Evict() { k.expanded = nil }
@@ -106,12 +112,12 @@ func (w *Workspace) buildNonce(direction Direction, counter uint64) []byte {
 func (k *StreamKey) Seal(w *Workspace, direction Direction, counter uint64, headerSize int) {
 	w.Buffer = append(w.Buffer, make([]byte, tagSize)...)
 	plaintext := w.Buffer[headerSize : len(w.Buffer)-tagSize]
-	k.getOrCreateCipher(counter).Seal(plaintext[:0], w.buildNonce(direction, counter), plaintext, w.Buffer[:headerSize])
+	k.getOrCreateCipher(direction, counter).Seal(plaintext[:0], w.buildNonce(direction, counter), plaintext, w.Buffer[:headerSize])
 }
 
 // Open replaces w.Buffer with the plaintext of a parsed envelope, and reports whether it is authentic.
 func (k *StreamKey) Open(w *Workspace, direction Direction, envelope *Envelope) bool {
-	plaintext, err := k.getOrCreateCipher(envelope.Counter).Open(w.Buffer[:0], w.buildNonce(direction, envelope.Counter), envelope.Body, envelope.header)
+	plaintext, err := k.getOrCreateCipher(direction, envelope.Counter).Open(w.Buffer[:0], w.buildNonce(direction, envelope.Counter), envelope.Body, envelope.header)
 	if err != nil {
 		return false
 	}

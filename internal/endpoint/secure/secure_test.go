@@ -210,3 +210,17 @@ func FuzzEnvelope(f *testing.F) {
 		}
 	})
 }
+
+// In a long transfer the data is epochs ahead of its acknowledgments.
+func TestDirectionsInDifferentEpochsKeepTheirCiphers(t *testing.T) {
+	key, workspace := new(SessionKeys).DeriveKey(1), new(Workspace)
+	allocationCount := testing.AllocsPerRun(10, func() {
+		workspace.Buffer = workspace.Buffer[:0]
+		key.Seal(workspace, FromClient, 3<<epochShift, 0)
+		key.Seal(workspace, FromHost, 1, 0)
+	})
+	// The race detector adds one allocation to each Seal. Deriving a key takes over ten.
+	if allocationCount > 2 {
+		t.Errorf("allocation_count=%.0f, expected at most 2", allocationCount)
+	}
+}
