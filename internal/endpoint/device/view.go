@@ -38,13 +38,7 @@ type view struct {
 	retry          retry
 	tokenRetry     tokenRetry
 	waiting        waitList
-	watchers       []*watcher
-}
-
-type watcher struct {
-	notify func(View)
-	// digest is that of the last notified view.
-	digest []byte
+	watchers       []*func(View)
 }
 
 // Lookup ends with a view that a controller has confirmed since now, or with
@@ -56,23 +50,15 @@ func (m *Machine) Lookup(now clock.Instant, done func(View, error)) Cancel {
 // Watch calls notify with the view, and again whenever its content changes, until stop is called.
 func (m *Machine) Watch(now clock.Instant, notify func(View)) (stop func()) {
 	v := &m.view
-	added := &watcher{notify: notify}
-	v.watchers = append(v.watchers, added)
-	v.notifyWatchers()
+	v.watchers = append(v.watchers, &notify)
+	if v.held.digest != nil {
+		notify(v.held)
+	}
 	m.start(now)
 	m.invalidate(now)
 	m.finishInput(now)
 	return func() {
-		v.watchers = slices.DeleteFunc(v.watchers, func(other *watcher) bool { return other == added })
-	}
-}
-
-func (v *view) notifyWatchers() {
-	for _, each := range v.watchers {
-		if !bytes.Equal(each.digest, v.held.digest) {
-			each.digest = v.held.digest
-			each.notify(v.held)
-		}
+		v.watchers = slices.DeleteFunc(v.watchers, func(other *func(View)) bool { return other == &notify })
 	}
 }
 
@@ -156,9 +142,13 @@ func (m *Machine) storeView(reply *wirev1.LookupReply, held View) error {
 		received.encoded = unique.Make(string(reply.View))
 	}
 	if v := &m.view; received.Index >= v.held.Index {
+		for _, notify := range v.watchers {
+			if !bytes.Equal(received.digest, v.held.digest) {
+				(*notify)(received)
+			}
+		}
 		v.held = received
 		m.knownIndex = max(m.knownIndex, received.Index)
-		v.notifyWatchers()
 	}
 	return nil
 }

@@ -1,71 +1,27 @@
-// Package fifo provides a queue whose operations take constant time, without the copy of a growing slice.
+// Package fifo provides a queue that holds no memory while it is empty.
 package fifo
 
-// Queue occupies one word while it is empty. The zero value is empty. It is not safe for concurrent use.
-type Queue[Value any] struct{ state *state[Value] }
-
-// A new block is as large as the queue, within these bounds.
-const (
-	minBlockSize = 2
-	maxBlockSize = 256
-)
-
-type state[Value any] struct {
-	head, tail *block[Value]
-	length     int
-	// first and firstValues make a short queue one allocation.
-	first       block[Value]
-	firstValues [minBlockSize]Value
-}
-
-type block[Value any] struct {
-	values []Value
-	next   *block[Value]
-}
+// Queue is not safe for concurrent use. The zero value is empty.
+type Queue[Value any] struct{ values []Value }
 
 // IsEmpty reports whether Len is 0.
-func (q *Queue[Value]) IsEmpty() bool { return q.state == nil }
+func (q *Queue[Value]) IsEmpty() bool { return len(q.values) == 0 }
 
 // Len returns the number of values.
-func (q *Queue[Value]) Len() int {
-	if q.state == nil {
-		return 0
-	}
-	return q.state.length
-}
+func (q *Queue[Value]) Len() int { return len(q.values) }
 
 // Push adds value as the newest.
-func (q *Queue[Value]) Push(value Value) {
-	if q.state == nil {
-		created := &state[Value]{}
-		created.first.values = created.firstValues[:0]
-		created.head = &created.first
-		created.tail = &created.first
-		q.state = created
-	}
-	s := q.state
-	if len(s.tail.values) == cap(s.tail.values) {
-		s.tail.next = &block[Value]{values: make([]Value, 0, min(max(s.length, minBlockSize), maxBlockSize))}
-		s.tail = s.tail.next
-	}
-	s.tail.values = append(s.tail.values, value)
-	s.length++
-}
+func (q *Queue[Value]) Push(value Value) { q.values = append(q.values, value) }
 
 // Peek returns the oldest value. The queue must not be empty.
-func (q *Queue[Value]) Peek() Value { return q.state.head.values[0] }
+func (q *Queue[Value]) Peek() Value { return q.values[0] }
 
 // Pop removes and returns the oldest value. The queue must not be empty.
 func (q *Queue[Value]) Pop() Value {
-	s := q.state
-	value := s.head.values[0]
-	clear(s.head.values[:1])
-	s.head.values = s.head.values[1:]
-	if s.length--; s.length == 0 {
-		q.state = nil
-	} else if emptied := s.head; len(emptied.values) == 0 {
-		s.head = emptied.next
-		emptied.next = nil
+	value := q.values[0]
+	clear(q.values[:1])
+	if q.values = q.values[1:]; len(q.values) == 0 {
+		q.values = nil
 	}
 	return value
 }

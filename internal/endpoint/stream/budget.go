@@ -1,10 +1,9 @@
 package stream
 
 import (
-	"time"
-
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 )
 
 const (
@@ -15,11 +14,9 @@ const (
 	// maxBufferSize bounds each direction's buffer at each end.
 	maxBufferSize = 4 << 20
 
-	// probeCost is the number of first transmissions that pay for one probe.
-	probeCost = 4
-	// probeRefillInterval is the time that pays for one probe, up to probeBurst of them.
-	probeRefillInterval = 50 * time.Millisecond
-	probeBurst          = 64
+	// probeRate is the number of probes that each second pays for, up to probeBurst of them.
+	probeRate  = 20
+	probeBurst = 64
 	// maxEarnedProbes bounds the probes that past traffic can pay for.
 	maxEarnedProbes = 4096
 	// endpointRefillFactor is how much more time pays to a whole endpoint than to one account.
@@ -31,7 +28,7 @@ type Budget struct {
 	// Limit is in bytes.
 	Limit  int64
 	used   int64
-	probes probeAllowance
+	probes liveness.Credit
 }
 
 // Used returns the bytes that buffers occupy.
@@ -49,7 +46,7 @@ type Account struct {
 	// flightSize is the bytes that the streams have in flight. waiters is a FIFO of those that maxAccountFlight stops.
 	flightSize int
 	waiters    fifo.Queue[*Machine]
-	probes     probeAllowance
+	probes     liveness.Credit
 }
 
 func (a *Account) charge(size int) {
@@ -66,39 +63,18 @@ func (a *Account) computeBufferLimit() int {
 }
 
 func (a *Account) recordTransmission() {
-	a.probes.earn()
-	a.Budget.probes.earn()
+	a.probes.RecordSegment(maxEarnedProbes)
+	a.Budget.probes.RecordSegment(maxEarnedProbes)
 }
 
 // takeProbe reports whether both the account and the endpoint can pay for a probe, and charges them.
 // A host with one stream from each of thousands of identities is bounded only by the endpoint's credit.
 func (a *Account) takeProbe(now clock.Instant) bool {
-	if !a.probes.canPay(now, 1) || !a.Budget.probes.canPay(now, endpointRefillFactor) {
+	const endpointRate, endpointBurst = endpointRefillFactor * probeRate, endpointRefillFactor * probeBurst
+	if a.probes.ComputeDebt(now, probeRate)+1 > probeBurst || a.Budget.probes.ComputeDebt(now, endpointRate)+1 > endpointBurst {
 		return false
 	}
-	a.probes.credit -= probeCost
-	a.Budget.probes.credit -= probeCost
+	a.probes.RecordProbe(now, probeRate)
+	a.Budget.probes.RecordProbe(now, endpointRate)
 	return true
-}
-
-// probeAllowance is earned by first transmissions, and slowly by time.
-type probeAllowance struct {
-	// credit is in first transmissions, as of refilledAt.
-	credit     int64
-	refilledAt clock.Instant
-}
-
-func (p *probeAllowance) earn() { p.credit = min(p.credit+1, maxEarnedProbes*probeCost) }
-
-// canPay adds what time has paid, multiplied by factor, and reports whether that suffices for a probe.
-func (p *probeAllowance) canPay(now clock.Instant, factor int64) bool {
-	refillCount := int64(now.Sub(p.refilledAt) / probeRefillInterval)
-	if p.refilledAt == 0 {
-		refillCount = probeBurst
-	}
-	if refillCount > 0 {
-		p.credit = max(p.credit, min(p.credit+factor*refillCount*probeCost, factor*probeBurst*probeCost))
-		p.refilledAt = now
-	}
-	return p.credit >= probeCost
 }

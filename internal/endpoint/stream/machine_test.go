@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 )
 
@@ -100,7 +101,7 @@ func TestProbesOfAllAccountsAreBounded(t *testing.T) {
 			probeCount++
 		}
 	}
-	if expected := accountCount / probeCost; probeCount < expected || probeCount > expected+probeBurst*endpointRefillFactor {
+	if expected := accountCount / liveness.SegmentsPerProbe; probeCount < expected || probeCount > expected+probeBurst*endpointRefillFactor {
 		t.Errorf("probe_count=%d, expected %d and one burst", probeCount, expected)
 	}
 }

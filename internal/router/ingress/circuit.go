@@ -230,7 +230,7 @@ func (t *Ingress) deliverSegment(now clock.Instant, target *listener, flags prot
 	channel := protocol.ChannelHeader{Channel: found.channel, Route: t.classifyArrival(now, target, flags, path)}
 	found.confirmedAt = now
 	found.isAwaited = false
-	t.probeCredit.recordSegment()
+	t.probeCredit.RecordSegment(0)
 	found.receivedBytes += uint64(len(segment))
 	flow := protocol.Flow{Circuit: found.channel}
 	if !target.hasEgress(path) {

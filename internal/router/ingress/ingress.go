@@ -65,7 +65,7 @@ type Ingress struct {
 	listeners    map[ids.Binding]*listener
 	routeEntries ordered.Map[routeKey, *routeEntry]
 	watches      ordered.Map[ids.Service, *serviceWatch]
-	probeCredit  probeCredit
+	probeCredit  liveness.Credit
 	// avoidedRouters holds the hints for the next RouteRequest.
 	avoidedRouters ordered.Map[ids.Router, uint32]
 	// newLinksAt is when a controller last announced a new link, and linkUpAt when one of this router's came up or changed its length.

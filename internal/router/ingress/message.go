@@ -10,16 +10,29 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
+const (
+	// probeRate is the number of probes that each second earns.
+	probeRate = 20
+	// probeBurst lets an ingress test all the listeners of a lost region at once.
+	probeBurst = 512
+)
+
 // listPaths returns both routes, and the path that the listener last chose for itself. Any of them may be empty.
 func (l *listener) listPaths() [3]protocol.Path {
 	return [...]protocol.Path{l.routes.routes[0].path, l.routes.routes[1].path, l.learnedPath}
+}
+
+// allowsProbe keeps half of the burst for the probes that a device waits for.
+func (t *Ingress) allowsProbe(now clock.Instant, isAwaited bool) bool {
+	debt := t.probeCredit.ComputeDebt(now, probeRate)
+	return debt < probeBurst/2 || isAwaited && debt < probeBurst
 }
 
 // sendProbe completes header. It does nothing, and so costs no credit, if its path is empty or lacks its first link.
 func (t *Ingress) sendProbe(now clock.Instant, header protocol.Header) {
 	if header.Path.Len() == 1 || header.Path.Len() > 1 && t.links.HasLink(header.Path.At(1)) {
 		t.lastRequestID++
-		t.probeCredit.recordProbe(now)
+		t.probeCredit.RecordProbe(now, probeRate)
 		header.Kind, header.Incarnation = protocol.KindMessage, t.Incarnation
 		t.links.SendMessage(now, protocol.FlagUrgent, &header, &wirev1.CircuitMessage{RequestId: t.lastRequestID, Body: &wirev1.CircuitMessage_Probe{Probe: &wirev1.Probe{}}})
 	}

@@ -94,7 +94,7 @@ func (t *Ingress) probeListener(now clock.Instant, target *listener) {
 	t.Timers.Schedule(&monitor.timer, now.Add(timeout))
 	hasLostEgresses := target.isRetained && max(target.routes.routes[0].receivedAt, target.routes.routes[1].receivedAt) < target.offlineAt
 	isAwaited := !hasLostEgresses && (monitor.state == listenerReachable || target.isOffline() || t.hasWatchers(target.service))
-	if !t.probeCredit.allowsProbe(now, isAwaited) {
+	if !t.allowsProbe(now, isAwaited) {
 		if hasLostEgresses {
 			t.probeRoute(now, target.routes, 0)
 			t.probeRoute(now, target.routes, 1)

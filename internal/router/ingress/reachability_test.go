@@ -20,7 +20,9 @@ func TestLostListenerNeedsNoProbeCredit(t *testing.T) {
 			lost := f.ingress.storeListener(f.now, &service{id: 1}, &wirev1.TicketListener{Binding: 1, Egresses: []*wirev1.TicketEgress{{RouterId: 2}}}, &ticketAnswer{Ticket: new(wirev1.Ticket)}, 0)
 			f.runFor(time.Second)
 			lost.circuitCount = 1
-			f.ingress.probeCredit = probeCredit{debt: 2 * probeBurst, updatedAt: f.now}
+			for range 2 * probeBurst {
+				f.ingress.probeCredit.RecordProbe(f.now, probeRate)
+			}
 			if testCase.isEgressHeard {
 				lost.routes.routes[0].receivedAt = f.now
 			}
@@ -43,7 +45,7 @@ func TestProbesWithoutLinkCostNoCredit(t *testing.T) {
 		f.ingress.probeListener(f.now, silent)
 	}
 	f.runFor(time.Minute)
-	if debt := f.ingress.probeCredit.computeDebt(f.now); debt != 0 {
+	if debt := f.ingress.probeCredit.ComputeDebt(f.now, probeRate); debt != 0 {
 		t.Errorf("debt=%.0f, expected 0", debt)
 	}
 }

@@ -37,7 +37,7 @@ func (r *route) isSilent(now clock.Instant, timeout time.Duration) bool {
 // probeRoute does nothing while a probe is unanswered.
 func (t *Ingress) probeRoute(now clock.Instant, entry *routeEntry, index int) {
 	probed := &entry.routes[index]
-	if probed.path.Len() == 0 || probed.probe.sentAt != 0 || !t.probeCredit.allowsProbe(now, true) {
+	if probed.path.Len() == 0 || probed.probe.sentAt != 0 || !t.allowsProbe(now, true) {
 		return
 	}
 	probed.probe.sentAt = now

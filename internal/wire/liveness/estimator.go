@@ -1,5 +1,5 @@
-// Package liveness holds the one latency estimator, failure detector and backoff
-// of the data plane. All three are sans-I/O, and none is safe for concurrent use.
+// Package liveness holds the one latency estimator, failure detector, backoff and probe
+// credit of the data plane. All are sans-I/O, and none is safe for concurrent use.
 package liveness
 
 import "time"
