@@ -22,6 +22,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
@@ -32,7 +33,7 @@ const shutdownPollInterval = 5 * time.Millisecond
 type Client struct {
 	options clientOptions
 	// driver is the lock of machine and observed.
-	driver  *endpoint.Driver
+	driver  *driver.Driver
 	machine *device.Machine
 	saver   *pki.Saver
 	// lifetime ends with Close, and bounds all background work.
@@ -81,7 +82,7 @@ func newClient(credentials *pki.Credentials, identityFile string, options []Opti
 	if credentials.Role != pki.RoleIdentity {
 		return nil, fmt.Errorf("%w: %s has role=%s, expected %s", ErrInvalidArgument, cmp.Or(identityFile, credentials.Name), credentials.Role, pki.RoleIdentity)
 	}
-	c := &Client{driver: endpoint.NewDriver(), options: clientOptions{network: transport.TCP{}}}
+	c := &Client{driver: driver.New(driver.Config{}), options: clientOptions{network: transport.TCP{}}}
 	c.options.Config = device.Config{
 		IsSaved: identityFile != "", Clock: clock.System{}, Timers: c.driver.Timers(), Logger: slog.New(slog.DiscardHandler),
 		Random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -7,6 +7,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // Conn is a reliable byte stream, or a flow of datagrams, to a service or from a
@@ -14,7 +15,7 @@ import (
 type Conn struct {
 	conn *endpoint.Conn
 	// driver and channel are nil for an accepted connection.
-	driver  *endpoint.Driver
+	driver  *driver.Driver
 	channel *device.Channel
 }
 

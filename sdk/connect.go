@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
-	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
@@ -38,21 +39,21 @@ func (c *Client) connectRouter(attachment *device.Attachment, timeout time.Durat
 	if err != nil {
 		return err
 	}
-	conn := transport.NewConn(secured, connectionLimits)
+	conn := c.driver.NewConn(secured, connectionLimits)
 	peer, err := pki.ReadPeer(secured.ConnectionState())
 	if err != nil || peer.Name != router.Name {
 		conn.Close()
 		return cmp.Or(err, fmt.Errorf("the certificate names router %q", peer.Name))
 	}
 	c.driver.Run(func(now clock.Instant) {
-		c.machine.HandleConnected(now, attachment, ids.Router(peer.ID), &routerConn{conn, c.driver})
+		c.machine.HandleConnected(now, attachment, ids.Router(peer.ID), routerConn{conn})
 	})
 	// A new goroutine does not inherit the handshake's large stack.
 	go func() {
 		c.reportDisconnect(attachment, conn.ReadFrames(func(frame transport.Frame) error {
-			c.driver.LockWithBatch(conn.ReaderBatch())
-			defer c.driver.Unlock()
-			c.machine.HandleFrame(c.driver.Now(), attachment, frame.Type, frame.Flags, frame.Payload)
+			conn.RunAsReader(func(now clock.Instant) {
+				c.machine.HandleFrame(now, attachment, frame.Type, frame.Flags, frame.Payload)
+			})
 			return nil
 		}))
 	}()
@@ -63,20 +64,7 @@ func (c *Client) reportDisconnect(attachment *device.Attachment, cause error) {
 	c.driver.Run(func(now clock.Instant) { c.machine.HandleDisconnect(now, attachment, cause) })
 }
 
-// routerConn implements protocol.Conn. Its frames are written when the driver's lock is released.
-type routerConn struct {
-	*transport.Conn
-	driver *endpoint.Driver
-}
+// routerConn delivers its queued frames before it closes.
+type routerConn struct{ *driver.Conn }
 
-func (c *routerConn) Send(flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, header, body []byte) {
-	// The stream repairs a dropped frame.
-	_ = c.Conn.Send(c.driver.Batch(), flow, frameType, flags, header, body)
-}
-
-func (c *routerConn) SendMessage(flow protocol.Flow, flags protocol.Flags, message protocol.Message) {
-	// A failure closes the connection, which its reader reports.
-	_ = c.Conn.SendMessage(c.driver.Batch(), flow, flags, message)
-}
-
-func (c *routerConn) Close() { c.CloseAfterFlush(closeFlushTimeout) }
+func (c routerConn) Close() { c.CloseAfterFlush(closeFlushTimeout) }

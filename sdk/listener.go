@@ -9,12 +9,13 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/device"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // Listener accepts the connections of one service. It implements net.Listener.
 type Listener struct {
 	service  string
-	driver   *endpoint.Driver
+	driver   *driver.Driver
 	listener *device.Listener
 	// queue is nil under a packetListener. closeQueue closes either kind of queue.
 	queue      *endpoint.AcceptQueue
@@ -36,6 +37,8 @@ func (c *Client) Listen(ctx context.Context, service string, options ...ListenOp
 }
 
 func (c *Client) listen(ctx context.Context, request device.ListenOptions) (*Listener, error) {
+	// A host pings its routers every second.
+	c.driver.UseKernelTimer()
 	listener := &Listener{service: request.Service, driver: c.driver, closeQueue: request.OnFinish}
 	err := c.await(ctx, func(now clock.Instant, done func(error)) device.Cancel {
 		return c.machine.Listen(now, request, func(started *device.Listener, err error) {

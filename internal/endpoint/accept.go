@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/fairqueue"
@@ -17,7 +19,7 @@ var errListenerClosed = apierror.New(apierror.Rejected, "the listener is closed"
 
 // AcceptQueue hands a Listener's streams to blocking callers. Identities take turns, so one's backlog delays no other.
 type AcceptQueue struct {
-	driver *Driver
+	driver *driver.Driver
 	// isManual leaves Confirm or Reject to the caller of Accept.
 	isManual bool
 	changed  *sync.Cond
@@ -26,7 +28,7 @@ type AcceptQueue struct {
 }
 
 // NewAcceptQueue returns an empty queue. Unless isManual is set, it confirms each stream as it arrives.
-func NewAcceptQueue(driver *Driver, isManual bool) *AcceptQueue {
+func NewAcceptQueue(driver *driver.Driver, isManual bool) *AcceptQueue {
 	return &AcceptQueue{driver: driver, isManual: isManual, changed: sync.NewCond(driver), conns: fairqueue.Queue[ids.Identity, *Conn]{MaxSize: maxAcceptBacklog}}
 }
 
@@ -68,7 +70,7 @@ func (q *AcceptQueue) Accept() (*Conn, error) {
 func (q *AcceptQueue) CloseLocked() {
 	q.isClosed = true
 	for conn, isFound := q.conns.Pop(); isFound; conn, isFound = q.conns.Pop() {
-		conn.stream.Abort(q.driver.now)
+		conn.stream.Abort(q.driver.Now())
 	}
 	q.changed.Broadcast()
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/stream"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -76,7 +77,7 @@ type busyFrame struct {
 // busyHost is a host on a Driver, with two readers, and with one goroutine for each request.
 type busyHost struct {
 	testCluster
-	driver   *Driver
+	driver   *driver.Driver
 	listener *Listener
 	queue    *AcceptQueue
 	callers  []busyCaller
@@ -165,7 +166,15 @@ func measureCPU() time.Duration {
 }
 
 func newBusyHost(b *testing.B, callerCount int) *busyHost {
-	h := &busyHost{testCluster: testCluster{now: clock.Instant(time.Hour), key: testKeys[0]}, driver: NewDriver(), answers: make(chan busyFrame, 1<<15)}
+	h := &busyHost{testCluster: testCluster{now: clock.Instant(time.Hour), key: testKeys[0]}, answers: make(chan busyFrame, 1<<15)}
+	h.driver = driver.New(driver.Config{BeforeUnlock: func(lockedAt clock.Instant) {
+		hold := clock.ReadProcessClock().Sub(lockedAt)
+		h.maxHold = max(h.maxHold, hold)
+		h.totalHold += hold
+		if hold > 2*time.Millisecond {
+			h.longHoldCount++
+		}
+	}})
 	// The callers are outside the heap, where they would make collections rarer.
 	memory := must(unix.Mmap(-1, 0, callerCount*int(unsafe.Sizeof(busyCaller{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE))
 	h.callers = unsafe.Slice((*busyCaller)(unsafe.Pointer(&memory[0])), callerCount)
@@ -175,13 +184,6 @@ func newBusyHost(b *testing.B, callerCount int) *busyHost {
 	h.listener = must(host.Listen(ListenerConfig{Service: testService, Output: h, Accept: h.queue.Offer}))
 	h.listener.SetServiceID(testServiceID)
 	h.listener.SetRouters(0, []ids.Router{20, 21})
-	h.driver.recordHold = func(hold time.Duration) {
-		h.maxHold = max(h.maxHold, hold)
-		h.totalHold += hold
-		if hold > 2*time.Millisecond {
-			h.longHoldCount++
-		}
-	}
 	var group sync.WaitGroup
 	var next atomic.Int64
 	for range runtime.GOMAXPROCS(0) {
@@ -281,6 +283,14 @@ func (h *busyHost) serveConn(conn *Conn) {
 	conn.driver.Lock()
 	key := conn.stream.key
 	conn.driver.Unlock()
+	h.driver = driver.New(driver.Config{BeforeUnlock: func(lockedAt clock.Instant) {
+		hold := clock.ReadProcessClock().Sub(lockedAt)
+		h.maxHold = max(h.maxHold, hold)
+		h.totalHold += hold
+		if hold > 2*time.Millisecond {
+			h.longHoldCount++
+		}
+	}})
 	// The callers are outside the heap, so they hold no expanded key.
 	key.Evict()
 	h.callers[index].key = key

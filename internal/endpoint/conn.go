@@ -4,7 +4,10 @@ import (
 	"net"
 	"sync"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
 // Address is the name of an identity or of a service.
@@ -29,8 +32,12 @@ type Conn struct {
 }
 
 // NewConn returns the Conn of source, and becomes its observer. The caller holds the lock.
-func NewConn(driver *Driver, source *Stream) *Conn {
-	conn := &Conn{monitor: newMonitor(driver.getOrCreateCallerLock(source)), stream: source}
+func NewConn(driver *driver.Driver, source *Stream) *Conn {
+	var identity ids.Identity
+	if caller := source.Caller(); caller != nil {
+		identity = caller.Identity
+	}
+	conn := &Conn{monitor: newMonitor(driver.GetOrCreateGroup(identity)), stream: source}
 	source.SetObserver(conn)
 	return conn
 }
@@ -64,7 +71,7 @@ func (c *Conn) waitReadable() error {
 			return err
 		}
 		if !c.stream.IsAccepted() {
-			_ = c.stream.Confirm(c.driver.now) // A stream that has ended is readable.
+			_ = c.stream.Confirm(c.driver.Now()) // A stream that has ended is readable.
 		}
 		c.wait(reading)
 	}
@@ -89,7 +96,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	defer c.updateDone()
-	return c.stream.Read(c.driver.now, buffer)
+	return c.stream.Read(c.driver.Now(), buffer)
 }
 
 // Write returns once data is queued. On a flow it sends one datagram and never blocks.
@@ -103,7 +110,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 		if err := c.checkUsable(writing); err != nil {
 			return total, err
 		}
-		count, err := c.stream.Write(c.driver.now, data[total:])
+		count, err := c.stream.Write(c.driver.Now(), data[total:])
 		if total += count; err != nil || total == len(data) {
 			return total, err
 		}
@@ -119,7 +126,7 @@ func (c *Conn) applyChange(change func(now clock.Instant) error) error {
 		return net.ErrClosed
 	}
 	defer c.HandleChange()
-	return change(c.driver.now)
+	return change(c.driver.Now())
 }
 
 // CloseWrite makes the peer read io.EOF after the queued data.
@@ -145,7 +152,7 @@ func (c *Conn) Close() error {
 func (c *Conn) Abort() error {
 	c.driver.Lock()
 	defer c.driver.Unlock()
-	c.stream.Abort(c.driver.now)
+	c.stream.Abort(c.driver.Now())
 	c.HandleChange()
 	return nil
 }

@@ -12,12 +12,13 @@ import (
 	"golang.org/x/net/nettest"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // liveNetwork is a network without delay that a Driver runs in real time.
 type liveNetwork struct {
 	*network
-	driver *Driver
+	driver *driver.Driver
 	queue  *AcceptQueue
 	// relayTimer delivers pending.
 	pending    []testFrame
@@ -25,7 +26,7 @@ type liveNetwork struct {
 }
 
 func newLiveNetwork(tb testing.TB, isManual bool) *liveNetwork {
-	n := &liveNetwork{network: newNetwork(tb, 1, Config{}), driver: NewDriver()}
+	n := &liveNetwork{network: newNetwork(tb, 1, Config{}), driver: driver.New(driver.Config{})}
 	n.queue = NewAcceptQueue(n.driver, isManual)
 	n.accept = n.queue.Offer
 	for _, each := range append(n.clients, n.host) {
@@ -142,7 +143,7 @@ func TestAcceptEnds(t *testing.T) {
 // A flow that has waited for its turn reaches the queue after the listener's close.
 func TestClosedPacketQueueRefusesFlow(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
-	queue := NewPacketQueue(NewDriver())
+	queue := NewPacketQueue(driver.New(driver.Config{}))
 	n.accept = queue.Offer
 	queue.CloseLocked()
 	client := n.dial(DialOptions{Network: NetworkUDP})
@@ -201,7 +202,7 @@ func BenchmarkIdleStream(b *testing.B) {
 	n.host.config.StreamLimit = maxStreamCount
 	var before, after runtime.MemStats
 	var conns []*Conn
-	driver := new(Driver)
+	driver := new(driver.Driver)
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	for b.Loop() {

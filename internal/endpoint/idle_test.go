@@ -11,6 +11,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/secure"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -121,7 +122,7 @@ func TestAuditListsEveryStreamDespiteChanges(t *testing.T) {
 
 func TestIdentitiesTakeTurnsAtAccept(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
-	queue := NewAcceptQueue(NewDriver(), false)
+	queue := NewAcceptQueue(driver.New(driver.Config{}), false)
 	n.accept = queue.Offer
 	for range 50 {
 		n.dial(DialOptions{})
@@ -139,7 +140,7 @@ func TestIdentitiesTakeTurnsAtAccept(t *testing.T) {
 // Closed streams count against no limit of the listener, and still wait for Accept.
 func TestClosedStreamsLeaveBacklogForOthers(t *testing.T) {
 	n := newNetwork(t, 1, Config{})
-	queue := NewAcceptQueue(NewDriver(), false)
+	queue := NewAcceptQueue(driver.New(driver.Config{}), false)
 	var first *Conn
 	n.accept = func(now clock.Instant, incoming *Stream) {
 		queue.Offer(now, incoming)

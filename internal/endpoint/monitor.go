@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // operation is a direction of a monitor.
@@ -23,7 +24,7 @@ const closedDeadline = clock.Instant(math.MinInt64)
 
 // monitor blocks the reads and writes of a Conn or a PacketQueue, and holds their deadlines.
 type monitor struct {
-	driver *callerLock
+	driver *driver.Group
 	// deadlines is indexed by operation. An entry is clock.Never if there is none.
 	deadlines [2]clock.Instant
 	// blocked is nil unless a call waits.
@@ -38,7 +39,7 @@ type blockedCalls struct {
 
 var blockedCallsPool = sync.Pool{New: func() any { return &blockedCalls{} }}
 
-func newMonitor(driver *callerLock) monitor {
+func newMonitor(driver *driver.Group) monitor {
 	return monitor{driver: driver, deadlines: [2]clock.Instant{clock.Never, clock.Never}}
 }
 
@@ -57,8 +58,8 @@ func (m *monitor) wait(direction operation) {
 	}
 	if deadline := m.deadlines[direction]; deadline != clock.Never {
 		timer := &clock.Timer{Fire: func(clock.Instant) { m.wake(direction) }}
-		m.driver.timers.Schedule(timer, deadline)
-		defer m.driver.timers.Cancel(timer)
+		m.driver.Timers().Schedule(timer, deadline)
+		defer m.driver.Timers().Cancel(timer)
 	}
 	m.blocked.count++
 	m.blocked.changed[direction].Wait()
@@ -76,7 +77,7 @@ func (m *monitor) checkUsable(direction operation) error {
 	if m.isClosed() {
 		return net.ErrClosed
 	}
-	if m.driver.now >= m.deadlines[direction] {
+	if m.driver.Now() >= m.deadlines[direction] {
 		return os.ErrDeadlineExceeded
 	}
 	return nil
@@ -110,6 +111,16 @@ func (m *monitor) lockAndSetDeadline(deadline time.Time, directions ...operation
 	if m.isClosed() {
 		return net.ErrClosed
 	}
-	m.storeDeadline(m.driver.ConvertDeadline(deadline), directions...)
+	m.storeDeadline(convertDeadline(m.driver.Now(), deadline), directions...)
 	return nil
+}
+
+// convertDeadline returns a deadline of package net on the process clock.
+func convertDeadline(now clock.Instant, deadline time.Time) clock.Instant {
+	// time.Until saturates, and the sum must not overflow.
+	const maxTimeout = 100 * 365 * 24 * time.Hour
+	if deadline.IsZero() {
+		return clock.Never
+	}
+	return now.Add(min(max(time.Until(deadline), 0), maxTimeout))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint/fifo"
 	"github.com/wirrin-logistics/holdfast/internal/ordered"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 )
 
 // PacketQueue joins a listener's flows of datagrams into the reading and
@@ -45,8 +46,8 @@ func (f *FlowAddress) HandleChange() {
 }
 
 // NewPacketQueue returns a queue with no flows.
-func NewPacketQueue(driver *Driver) *PacketQueue {
-	return &PacketQueue{monitor: newMonitor(&callerLock{Driver: driver})}
+func NewPacketQueue(owner *driver.Driver) *PacketQueue {
+	return &PacketQueue{monitor: newMonitor(&driver.Group{Driver: owner})}
 }
 
 // Offer accepts a flow. The caller holds the lock.

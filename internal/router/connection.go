@@ -8,6 +8,8 @@ import (
 	"io"
 	"syscall"
 
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/router/edge"
@@ -21,30 +23,17 @@ var (
 	controlLimits = transport.Limits{MaxFrameSize: 64 << 20, MaxQueueSize: 16 << 20}
 )
 
-// connection is a transport.Conn as the node sees it. Its methods require Router.mutex.
-type connection struct {
-	*transport.Conn
-	router *Router
-}
-
-// Send ignores a full queue, since the endpoints retransmit.
-func (c connection) Send(flow protocol.Flow, frameType protocol.FrameType, flags protocol.Flags, header, body []byte) {
-	_ = c.Conn.Send(c.router.batch, flow, frameType, flags, header, body)
-}
-
-// SendMessage ignores an error, which closes the connection and so reaches its reader.
-func (c connection) SendMessage(flow protocol.Flow, flags protocol.Flags, message protocol.Message) {
-	_ = c.Conn.SendMessage(c.router.batch, flow, flags, message)
-}
-
-func (r *Router) openConnection(secured *tls.Conn, limits transport.Limits) connection {
-	return connection{transport.NewConn(secured, limits), r}
-}
-
-// serveUntilEnd is transport.Conn.ReadFrames for a connection that closes with ctx.
-func (c connection) serveUntilEnd(ctx context.Context, handleFrame func(transport.Frame) error) error {
-	defer context.AfterFunc(ctx, c.Close)()
-	return c.ReadFrames(handleFrame)
+// serveUntilEnd calls handleFrame with the lock held for each frame of conn, until either fails or ctx ends.
+func serveUntilEnd(ctx context.Context, conn *driver.Conn, handleFrame func(now clock.Instant, frame transport.Frame) error) error {
+	defer context.AfterFunc(ctx, conn.Close)()
+	return conn.ReadFrames(func(frame transport.Frame) (err error) {
+		conn.RunAsReader(func(now clock.Instant) {
+			if err = ctx.Err(); err == nil {
+				err = handleFrame(now, frame)
+			}
+		})
+		return err
+	})
 }
 
 func (r *Router) serveConnection(secured *tls.Conn) {
@@ -61,28 +50,28 @@ func (r *Router) serveConnection(secured *tls.Conn) {
 
 // serveDevice returns when the connection ends, with an error if it refuses the device.
 func (r *Router) serveDevice(secured *tls.Conn) error {
-	conn := r.openConnection(secured, dataLimits)
+	conn := r.driver.NewConn(secured, dataLimits)
 	device, err := r.addDevice(conn, secured)
 	if device == nil {
 		conn.Close()
 		return err
 	}
-	err = conn.serveUntilEnd(r.ctx, func(frame transport.Frame) error {
-		r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
+	err = serveUntilEnd(r.ctx, conn, func(now clock.Instant, frame transport.Frame) error {
+		r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload)
 		return nil
 	})
 	wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
-	r.runAndFlush(func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
+	r.runStep(func(now clock.Instant) { r.node.Devices.Remove(now, device, wasClosedByPeer) })
 	return nil
 }
 
-func (r *Router) addDevice(conn connection, secured *tls.Conn) (device *edge.Device, err error) {
+func (r *Router) addDevice(conn *driver.Conn, secured *tls.Conn) (device *edge.Device, err error) {
 	peer, err := readPeer(secured, pki.RoleIdentity)
 	if err != nil {
 		return nil, err
 	}
 	identity := &wirev1.Device{IdentityId: peer.ID, PublicKey: peer.PublicKey, CertificateExpiryMs: peer.NotAfter.UnixMilli()}
-	r.runAndFlush(func(now clock.Instant) {
+	r.runStep(func(now clock.Instant) {
 		device, err = r.node.Devices.Add(now, identity, secured.RemoteAddr().String(), conn)
 	})
 	return device, err

@@ -16,7 +16,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// updateControllerDialers runs a connection loop for each address in the configuration or the credentials. It requires mutex.
+// updateControllerDialers runs a connection loop for each address in the configuration or the credentials. It requires the lock.
 func (r *Router) updateControllerDialers() {
 	addresses := slices.Clone(r.credentials.Credentials().Controllers)
 	for _, member := range r.node.Pool.Config().GetControllers() {
@@ -45,7 +45,7 @@ func (r *Router) maintainControl(ctx context.Context, address string) {
 	var loggedCode apierror.Code
 	for ; ctx.Err() == nil; backoff.Wait(ctx) {
 		var isComplete bool
-		r.runStep(nil, func(clock.Instant) { isComplete = r.node.Pool.IsComplete() })
+		r.runStep(func(clock.Instant) { isComplete = r.node.Pool.IsComplete() })
 		if isComplete {
 			continue
 		}
@@ -76,28 +76,27 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	if err != nil {
 		return false, err
 	}
-	conn := r.openConnection(secured, controlLimits)
+	conn := r.driver.NewConn(secured, controlLimits)
 	defer conn.Close()
 	peer, err := readPeer(secured, pki.RoleController)
 	if err != nil {
 		return false, err
 	}
 	var session *controllers.Session
-	r.runAndFlush(func(now clock.Instant) {
+	r.runStep(func(now clock.Instant) {
 		session, err = r.node.Pool.Add(now, ids.Controller(peer.ID), peer.IssuerKey, conn)
 	})
 	if session == nil {
 		return false, err
 	}
-	err = conn.serveUntilEnd(ctx, func(frame transport.Frame) error {
+	err = serveUntilEnd(ctx, conn, func(now clock.Instant, frame transport.Frame) error {
 		message := new(wirev1.ControllerMessage)
-		err := frame.DecodeMessage(message)
-		if err == nil {
-			r.runStep(conn.ReaderBatch(), func(now clock.Instant) { err = r.node.Pool.Receive(now, session, message) })
+		if err := frame.DecodeMessage(message); err != nil {
+			return err
 		}
-		return err
+		return r.node.Pool.Receive(now, session, message)
 	})
-	r.runAndFlush(func(now clock.Instant) {
+	r.runStep(func(now clock.Instant) {
 		hasAnswered = session.HasAnswered()
 		r.node.Pool.Remove(now, session)
 	})
@@ -107,7 +106,7 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 // suspendLinks keeps a duplicate that no controller accepts from replacing the links of the
 // process that runs with the same key.
 func (r *Router) suspendLinks() {
-	r.runStep(nil, func(now clock.Instant) {
+	r.runStep(func(now clock.Instant) {
 		if !r.node.Pool.IsAvailable() {
 			r.linksSuspendedUntil = now.Add(2 * protocol.CloseTimeout)
 		}

@@ -19,7 +19,7 @@ import (
 const renewalCheckInterval = 10 * time.Second
 
 // credentialStore holds the router's current credentials and renews them.
-// The methods that change them require Router.mutex.
+// The methods that change them require Router.driver.
 type credentialStore struct {
 	saver        *pki.Saver
 	logger       *slog.Logger

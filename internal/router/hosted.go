@@ -23,7 +23,7 @@ type hostedServices struct {
 	egress  *egress.Host
 	wake    chan struct{}
 
-	// The remaining fields are guarded by Router.mutex.
+	// The remaining fields are guarded by Router.driver.
 
 	// isStarted says that deliverEvents runs. It starts with the first terminator.
 	isStarted bool
@@ -40,7 +40,7 @@ func newHostedServices(router *Router, machineClock clock.Clock, network transpo
 	return h
 }
 
-// configure requires Router.mutex. config is nil if the router has none.
+// configure requires Router.driver. config is nil if the router has none.
 func (h *hostedServices) configure(config *wirev1.RouterConfig) {
 	if !h.isStarted && len(config.GetHosted()) > 0 {
 		h.isStarted = true
@@ -68,11 +68,11 @@ func (h *hostedServices) deliverEvents() {
 			return
 		case <-h.wake:
 		}
-		h.router.mutex.Lock()
+		h.router.driver.Lock()
 		events := h.events
 		h.events = nil
 		h.queueSize = 0
-		h.router.mutex.Unlock()
+		h.router.driver.Unlock()
 		for _, event := range events {
 			event(host)
 		}
@@ -105,11 +105,11 @@ type hostedUplink struct{ *hostedServices }
 
 func (u hostedUplink) SendFrame(flags protocol.Flags, header, body []byte) {
 	frame := slices.Concat(header, body)
-	u.router.runAndFlush(func(now clock.Instant) { u.router.node.Egress.HandleHostFrame(now, u.egress, flags, frame) })
+	u.router.runStep(func(now clock.Instant) { u.router.node.Egress.HandleHostFrame(now, u.egress, flags, frame) })
 }
 
 func (u hostedUplink) Call(request *wirev1.RouterMessage, finish func(*wirev1.ControllerMessage)) {
-	u.router.runAndFlush(func(now clock.Instant) {
+	u.router.runStep(func(now clock.Instant) {
 		u.router.node.Pool.Call(now, controllers.Call{Request: request, Finish: func(_ clock.Instant, reply *wirev1.ControllerMessage) {
 			u.queueEvent(func(*hosting.Host) { finish(reply) })
 		}})
@@ -117,11 +117,11 @@ func (u hostedUplink) Call(request *wirev1.RouterMessage, finish func(*wirev1.Co
 }
 
 func (u hostedUplink) Unbind(request *wirev1.Unbind) {
-	u.router.runAndFlush(func(now clock.Instant) { u.router.node.Egress.Unbind(now, u.egress, request) })
+	u.router.runStep(func(now clock.Instant) { u.router.node.Egress.Unbind(now, u.egress, request) })
 }
 
 func (u hostedUplink) Announce(presence *wirev1.Presence) {
-	u.router.runAndFlush(func(now clock.Instant) {
+	u.router.runStep(func(now clock.Instant) {
 		if err := u.router.node.Egress.Bind(now, u.egress, presence.CloneVT(), nil); err != nil {
 			u.router.logger.Error("a hosted terminator is not announced", "terminator", presence.Instance, "error", err)
 		}

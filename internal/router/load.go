@@ -17,14 +17,6 @@ import (
 // handshakeWaitTimeout is well below a device's timeout, so that no public-key work is done for one that has given up.
 const handshakeWaitTimeout = transport.HandshakeTimeout / 2
 
-// runAfterInput implements overload.AfterInput.
-func (r *Router) runAfterInput(step func(now clock.Instant)) {
-	go func() {
-		overload.AwaitInput()
-		r.runAndFlush(step)
-	}()
-}
-
 // admitDevices makes the public-key work of a device's TLS handshake wait for its turn. config has a GetConfigForClient, and is modified.
 func (r *Router) admitDevices(config *tls.Config) *tls.Config {
 	selectConfig, seed := config.GetConfigForClient, maphash.MakeSeed()
@@ -33,7 +25,7 @@ func (r *Router) admitDevices(config *tls.Config) *tls.Config {
 			return selectConfig(hello)
 		}
 		source, refusals := maphash.Comparable(seed, transport.ParseSource(hello.Conn.RemoteAddr())), make(chan error, 1)
-		r.runStep(nil, func(now clock.Instant) {
+		r.runStep(func(now clock.Instant) {
 			r.node.Handshakes.Submit(now, overload.Task{Key: source, Timeout: handshakeWaitTimeout, Run: func(_ clock.Instant, refusal error) { refusals <- refusal }})
 		})
 		select {
@@ -49,7 +41,7 @@ func (r *Router) admitDevices(config *tls.Config) *tls.Config {
 	return config
 }
 
-// sampleUsage keeps node.Usage current from now on. It requires mutex.
+// sampleUsage keeps node.Usage current from now on. It requires the lock.
 func (r *Router) sampleUsage(sampledAt clock.Instant) {
 	usedBefore, _ := clock.ReadCPUTime()
 	r.node.Pool.RunAtHeartbeat(func(now clock.Instant) {

@@ -35,7 +35,7 @@ type linkDialer struct {
 	stop      context.CancelFunc
 }
 
-// updateLinkDialers requires mutex. A configuration that is not current contributes only addresses.
+// updateLinkDialers requires the lock. A configuration that is not current contributes only addresses.
 func (r *Router) updateLinkDialers(config *wirev1.RouterConfig, isCurrent bool) {
 	isDialed := map[ids.Router]bool{}
 	for _, peer := range config.GetPeers() {
@@ -66,7 +66,7 @@ func (r *Router) maintainLink(ctx context.Context, peer ids.Router, addresses []
 	needsKeys := false
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		var shouldDial bool
-		r.runStep(nil, func(now clock.Instant) {
+		r.runStep(func(now clock.Instant) {
 			isSuspended := now < r.linksSuspendedUntil && !r.node.Pool.IsAvailable()
 			shouldDial = (needsKeys || !r.node.Links.HasLink(peer)) && !isSuspended
 		})
@@ -108,14 +108,14 @@ func (r *Router) dialLink(ctx context.Context, peer ids.Router, address string) 
 
 // startLink serves a neighbor in the background, or returns why it refuses it. expected is 0 for any neighbor.
 func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*linkConnection, error) {
-	conn := r.openConnection(secured, dataLimits)
+	conn := r.driver.NewConn(secured, dataLimits)
 	peer, err := readPeer(secured, pki.RoleRouter)
 	if err == nil && expected != 0 && ids.Router(peer.ID) != expected {
 		err = fmt.Errorf("the address belongs to router_id=%d, expected %d", peer.ID, expected)
 	}
 	var added *link.Link
 	if err == nil {
-		r.runAndFlush(func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
+		r.runStep(func(now clock.Instant) { added, err = r.node.Links.Add(now, ids.Router(peer.ID), peer.PublicKey, conn) })
 	}
 	if added == nil {
 		conn.Close()
@@ -124,11 +124,11 @@ func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*linkConnect
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_ = conn.serveUntilEnd(r.ctx, func(frame transport.Frame) error {
-			r.runStep(conn.ReaderBatch(), func(now clock.Instant) { r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload) })
+		_ = serveUntilEnd(r.ctx, conn, func(now clock.Instant, frame transport.Frame) error {
+			r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload)
 			return nil
 		})
-		r.runAndFlush(func(now clock.Instant) { r.node.Links.Remove(now, added) })
+		r.runStep(func(now clock.Instant) { r.node.Links.Remove(now, added) })
 	}()
 	return &linkConnection{conn.Conn, ended}, nil
 }

@@ -14,10 +14,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	"github.com/wirrin-logistics/holdfast/internal/overload"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
@@ -75,14 +75,9 @@ type Router struct {
 	credentials *credentialStore
 	hosted      *hostedServices
 
-	// mutex guards node and the fields below. It follows the lock of the hosted
-	// services, and precedes those of the connections.
-	mutex sync.Mutex
-	node  *node.Node
-	// batch collects the connections that the current step writes to.
-	batch *transport.Batch
-	// alarm is due by the deadline of the node's timers.
-	alarm *overload.Alarm
+	// driver guards node and the fields below.
+	driver *driver.Driver
+	node   *node.Node
 	// controllerDialers holds the function that stops the connection loop of each address.
 	controllerDialers map[string]context.CancelFunc
 	linkDialers       map[ids.Router]*linkDialer
@@ -104,7 +99,6 @@ func Start(options Options) (*Router, error) {
 		network: cmp.Or[transport.Network](options.Network, transport.TCP{}), logger: cmp.Or(options.Logger, slog.Default()).With("router_id", credentials.ID),
 		linkKeyLifetime: cmp.Or(options.LinkKeyLifetime, defaultLinkKeyLifetime), controllerDialers: map[string]context.CancelFunc{}, linkDialers: map[ids.Router]*linkDialer{},
 	}
-	r.alarm = overload.NewAlarm(r.runTimers)
 	if r.listener, err = r.network.Listen(options.ListenAddress); err != nil {
 		return nil, err
 	}
@@ -115,10 +109,13 @@ func Start(options Options) (*Router, error) {
 	r.hosted = newHostedServices(r, machineClock, options.Network)
 	r.node = node.New(clock.ReadProcessClock(), node.Options{
 		Self: ids.Router(credentials.ID), Incarnation: ids.Incarnation(rand.Uint64() | 1), ClusterID: credentials.ClusterID, ExchangeKey: credentials.ExchangeKey(),
-		Name: credentials.Name, AfterInput: r.runAfterInput, Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
+		Name: credentials.Name, AfterInput: func(run func(clock.Instant)) { r.driver.AfterInput(run) },
+		Address: r.address, Clock: machineClock, State: state, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.logger,
 		DisableTicketCache: options.DisableTicketCache, Observer: options.Observer, HandleConfig: r.handleConfig, DialRouter: r.dialDirectLink,
 	})
-	r.runStep(nil, func(now clock.Instant) {
+	r.driver = driver.New(driver.Config{Timers: &r.node.Timers, Advance: r.node.Advance, BeforeUnlock: r.node.Links.DeliverLocalFrames})
+	r.driver.UseKernelTimer()
+	r.runStep(func(now clock.Instant) {
 		r.handleConfig(state.Config(), true)
 		r.sampleUsage(now)
 		r.node.RunPeriodically(now, renewalCheckInterval, func(now clock.Instant) { r.credentials.RenewIfDue(now, r.node.Pool) })
@@ -129,37 +126,16 @@ func Start(options Options) (*Router, error) {
 	return r, nil
 }
 
-// runStep runs one step of the node. The caller flushes batch, which may be nil, after the lock is released.
-func (r *Router) runStep(batch *transport.Batch, step func(now clock.Instant)) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.ctx.Err() != nil {
-		return
-	}
-	now := clock.ReadProcessClock()
-	r.batch = batch
-	step(now)
-	r.node.Links.DeliverLocalFrames(now)
-	r.batch = nil
-	r.alarm.Set(now, r.node.Timers.Deadline())
-}
-
-// runAndFlush is runStep for a caller that has no batch.
-func (r *Router) runAndFlush(step func(now clock.Instant)) {
-	var batch transport.Batch
-	r.runStep(&batch, step)
-	batch.Flush()
-}
-
-// runTimers is the only step that fires timers, so that they follow the input that was waiting.
-func (r *Router) runTimers() {
-	r.runAndFlush(func(now clock.Instant) {
-		r.alarm.Acknowledge(now, &r.node.Timers)
-		r.node.Advance(now)
+// runStep runs one step of the node, unless the router has closed.
+func (r *Router) runStep(step func(now clock.Instant)) {
+	r.driver.Run(func(now clock.Instant) {
+		if r.ctx.Err() == nil {
+			step(now)
+		}
 	})
 }
 
-// handleConfig requires mutex.
+// handleConfig requires the lock.
 func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if isCurrent {
 		r.credentials.TrustRoots(config.GetRoots())
@@ -174,8 +150,8 @@ func (r *Router) Address() string { return r.address }
 
 // Stats returns the current state.
 func (r *Router) Stats() Stats {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.driver.Lock()
+	defer r.driver.Unlock()
 	counts := r.node.Ingress.Stats()
 	return Stats{
 		IngressCircuits: counts.CircuitCount, Tickets: counts.TicketCount, TicketHits: counts.CacheHitCount, TicketMisses: counts.CacheMissCount,
@@ -190,9 +166,7 @@ func (r *Router) Close() error {
 	r.stop()
 	err := r.listener.Close()
 	// A step that started before stop may still add a worker.
-	r.mutex.Lock()
-	r.alarm.Clear()
-	r.mutex.Unlock()
+	r.driver.Close()
 	r.workers.Wait()
 	r.credentials.Close()
 	return err

@@ -19,9 +19,9 @@ func (r *Router) Shutdown() error {
 	err := r.listener.Close()
 	isDone := false
 	for deadline := time.Now().Add(reportTimeout); !isDone && time.Now().Before(deadline); time.Sleep(reportPollInterval) {
-		r.runAndFlush(func(now clock.Instant) { isDone = r.node.Ingress.DisconnectAndReport(now) })
+		r.runStep(func(now clock.Instant) { isDone = r.node.Ingress.DisconnectAndReport(now) })
 	}
-	r.runAndFlush(func(clock.Instant) { r.node.Ingress.SaveBacklog() })
+	r.runStep(func(clock.Instant) { r.node.Ingress.SaveBacklog() })
 	_ = r.Close() // Only closing the listener can fail.
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -47,7 +48,7 @@ type Host struct {
 	options Options
 
 	// driver guards the fields below. Lock order: driver, then the router's locks.
-	driver   *endpoint.Driver
+	driver   *driver.Driver
 	endpoint *endpoint.Endpoint
 	keys     keyRefresher
 	// configured is the last configuration. terminators also holds removed ones that still have streams.
@@ -60,7 +61,7 @@ type Host struct {
 
 // New returns a Host with no terminators. It closes when ctx ends.
 func New(ctx context.Context, options Options) *Host {
-	h := &Host{options: options, driver: endpoint.NewDriver()}
+	h := &Host{options: options, driver: driver.New(driver.Config{})}
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	h.endpoint = endpoint.New(endpoint.Config{

@@ -17,6 +17,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
@@ -49,7 +50,7 @@ type fixture struct {
 	keysRequestCount int
 
 	// driver guards client and streams, which is indexed by circuit sequence.
-	driver  *endpoint.Driver
+	driver  *driver.Driver
 	client  *endpoint.Endpoint
 	streams []*endpoint.Stream
 }
@@ -58,7 +59,7 @@ func newFixture(t *testing.T) *fixture {
 	now := time.Now()
 	f := &fixture{
 		tasks: make(chan func(), 1024), presences: make(chan *wirev1.Presence, 16), unbinds: make(chan *wirev1.Unbind, 16),
-		controller: must(must(pki.NewRoot(now)).IssueController(1, "east", []string{"localhost"}, now)), driver: endpoint.NewDriver(),
+		controller: must(must(pki.NewRoot(now)).IssueController(1, "east", []string{"localhost"}, now)), driver: driver.New(driver.Config{}),
 	}
 	f.key = token.SigningKey{ID: token.KeyID{Controller: 1, Key: 1}, Private: f.controller.SigningKey(1)}
 	f.keySet = &wirev1.KeySet{Keys: []*wirev1.PublicSigningKey{{ControllerId: 1, KeyId: 1, PublicKey: f.key.Private[32:]}}}

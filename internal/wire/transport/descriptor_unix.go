@@ -54,10 +54,14 @@ func (d *descriptor) read(size int) (*buffer, error) {
 }
 
 func (d *descriptor) readOnce(fileDescriptor uintptr) (isDone bool) {
-	input := newBuffer(d.readSize)
-	size, err := ReadSocket(int(fileDescriptor), input.bytes[:cap(input.bytes)])
+	input, read := newBuffer(d.readSize), ReadSocket
+	if d.readSize > 4*minReadSize {
+		// This reader may never block. An ordinary call wakes the runtime's monitor thread, which then polls the other sockets.
+		read = syscall.Read
+	}
+	size, err := read(int(fileDescriptor), input.bytes[:cap(input.bytes)])
 	for errors.Is(err, syscall.EINTR) {
-		size, err = ReadSocket(int(fileDescriptor), input.bytes[:cap(input.bytes)])
+		size, err = read(int(fileDescriptor), input.bytes[:cap(input.bytes)])
 	}
 	if size > 0 {
 		input.bytes = input.bytes[:size]

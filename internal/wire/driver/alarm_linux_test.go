@@ -1,4 +1,4 @@
-package overload
+package driver
 
 import (
 	"os"
@@ -30,7 +30,7 @@ func TestLateAlarmFollowsEarlierInput(t *testing.T) {
 		}
 	}()
 	seenCounts := make(chan int32)
-	alarm := NewAlarm(func() { seenCounts <- readCount.Load() })
+	alarm := newAlarm(func() { seenCounts <- readCount.Load() })
 	overtakenCount := 0
 	for round := range int32(roundCount) {
 		// The reader returns to the poller meanwhile.
@@ -39,11 +39,11 @@ func TestLateAlarmFollowsEarlierInput(t *testing.T) {
 			t.Fatal(err)
 		}
 		pausedAt := clock.ReadProcessClock().Add(-2 * maxAlarmLateness)
-		alarm.Set(pausedAt, pausedAt)
+		alarm.set(pausedAt, pausedAt)
 		if <-seenCounts <= round {
 			overtakenCount++
 		}
-		alarm.Clear()
+		alarm.acknowledge(clock.ReadProcessClock())
 	}
 	if overtakenCount > roundCount/10 {
 		t.Errorf("the alarm overtook the input in %d of %d rounds, expected at most a tenth", overtakenCount, roundCount)

@@ -1,4 +1,4 @@
-package overload
+package driver
 
 import (
 	"sync"
@@ -9,21 +9,28 @@ import (
 )
 
 func TestAlarmFollowsItsLastDeadline(t *testing.T) {
+	t.Run("Go's timer", func(t *testing.T) { checkLastDeadline(t, func(*alarm) {}) })
+	t.Run("the kernel's timer", func(t *testing.T) { checkLastDeadline(t, (*alarm).useKernelTimer) })
+}
+
+func checkLastDeadline(t *testing.T, configure func(*alarm)) {
 	const delay = 5 * time.Millisecond
 	var mutex sync.Mutex
-	var alarm *Alarm
+	var alarm *alarm
 	firedAt := make(chan clock.Instant)
-	alarm = NewAlarm(func() {
+	alarm = newAlarm(func() {
 		mutex.Lock()
-		alarm.Clear()
+		alarm.acknowledge(clock.ReadProcessClock())
 		mutex.Unlock()
 		firedAt <- clock.ReadProcessClock()
 	})
+	configure(alarm)
+	defer alarm.close()
 	for range 3 {
 		mutex.Lock()
 		now := clock.ReadProcessClock()
 		for _, deadline := range []clock.Instant{now.Add(time.Hour), clock.Never, now.Add(time.Hour), now.Add(delay)} {
-			alarm.Set(now, deadline)
+			alarm.set(now, deadline)
 		}
 		mutex.Unlock()
 		select {

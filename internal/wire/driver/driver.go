@@ -1,0 +1,163 @@
+// Package driver runs the sans-I/O state machine of a router or an endpoint on real connections and in real time.
+package driver
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wirrin-logistics/holdfast/internal/clock"
+	"github.com/wirrin-logistics/holdfast/internal/overload"
+	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+)
+
+// maxTimerHold is the time after which due timers leave the lock to others, for as long again.
+const maxTimerHold = 200 * time.Microsecond
+
+var batchPool = sync.Pool{New: func() any { return &transport.Batch{} }}
+
+// Config describes a state machine. Every field is optional, and the functions run with the lock held.
+type Config struct {
+	Timers *clock.Queue
+	// Advance fires the timers that are due. The default stops after maxTimerHold, and continues in another hold.
+	Advance func(now clock.Instant)
+	// BeforeUnlock ends each hold of the lock.
+	BeforeUnlock func(now clock.Instant)
+}
+
+// Driver is a state machine's lock, clock and timer. Timers, Now and the sending methods of a Conn need the lock.
+type Driver struct {
+	config Config
+	// Lock order: an endpoint's mutex, a router's, then the locks of a transport.Conn.
+	mutex sync.Mutex
+	// waiterCount counts the goroutines that wait for mutex.
+	waiterCount atomic.Int32
+	now         clock.Instant
+	// alarm is due by the deadline of the timers, or at resumeAt.
+	alarm *alarm
+	// resumeAt is the end of the pause that follows a full maxTimerHold.
+	resumeAt clock.Instant
+	// batch holds the frames of the lock's holder, or is nil. Unlock flushes it if isBatchPooled.
+	batch         *transport.Batch
+	isBatchPooled bool
+	isClosed      bool
+	// groups grows to at most groupCount entries.
+	groups []*Group
+	// turnCount counts the calls of AfterInput.
+	turnCount uint
+}
+
+// New returns an unlocked Driver.
+func New(config Config) *Driver {
+	d := &Driver{config: config}
+	d.config.Timers = cmp.Or(config.Timers, new(clock.Queue))
+	if config.Advance == nil {
+		d.config.Advance = d.advanceBriefly
+	}
+	d.alarm = newAlarm(func() { d.Run(d.handleAlarm) })
+	return d
+}
+
+// Lock takes the lock and reads the clock.
+func (d *Driver) Lock() {
+	if !d.mutex.TryLock() {
+		d.waiterCount.Add(1)
+		d.mutex.Lock()
+		d.waiterCount.Add(-1)
+	}
+	d.now = clock.ReadProcessClock()
+}
+
+// Unlock sets the timer, releases the lock, and then writes the frames that were sent under it.
+func (d *Driver) Unlock() {
+	if d.config.BeforeUnlock != nil {
+		d.config.BeforeUnlock(d.now)
+	}
+	if !d.isClosed {
+		d.alarm.set(d.now, max(d.config.Timers.Deadline(), d.resumeAt))
+	}
+	batch, isBatchPooled := d.batch, d.isBatchPooled
+	d.batch = nil
+	d.isBatchPooled = false
+	d.mutex.Unlock()
+	if isBatchPooled {
+		batch.Flush()
+		batchPool.Put(batch)
+	}
+}
+
+// Run calls function with the lock held.
+func (d *Driver) Run(function func(now clock.Instant)) {
+	d.Lock()
+	defer d.Unlock()
+	function(d.now)
+}
+
+// Offload calls work on another goroutine, and then done with the lock held. The caller bounds the goroutines.
+func (d *Driver) Offload(work func(), done func(now clock.Instant)) {
+	go func() {
+		work()
+		d.Run(done)
+	}()
+}
+
+// AfterInput implements overload.AfterInput. Goroutines that wait for the lock are a backlog that the run queue
+// does not show, so it also queues behind one Group, and behind another each time.
+func (d *Driver) AfterInput(run func(now clock.Instant)) {
+	var lock sync.Locker = d
+	if d.turnCount++; len(d.groups) > 0 {
+		lock = d.groups[d.turnCount%uint(len(d.groups))]
+	}
+	go func() {
+		overload.AwaitInput()
+		lock.Lock()
+		defer lock.Unlock()
+		run(d.now)
+	}()
+}
+
+// handleAlarm is the only step that fires timers, so that they follow the input that was waiting.
+func (d *Driver) handleAlarm(now clock.Instant) {
+	d.config.Timers.Lateness.Record(now, d.alarm.acknowledge(now))
+	if !d.isClosed {
+		d.config.Advance(now)
+	}
+}
+
+func (d *Driver) advanceBriefly(lockedAt clock.Instant) {
+	for d.config.Timers.Deadline() <= lockedAt {
+		d.config.Timers.FireNext(lockedAt)
+		if now := clock.ReadProcessClock(); now.Sub(lockedAt) >= maxTimerHold {
+			// Unlock sets the timer for the rest. Without a pause, a reader would get one frame for each hold.
+			if d.waiterCount.Load() > 0 {
+				d.resumeAt = now.Add(maxTimerHold)
+			}
+			return
+		}
+	}
+}
+
+// Now returns when the lock was taken, on clock.ReadProcessClock.
+func (d *Driver) Now() clock.Instant { return d.now }
+
+// Timers returns the queue that the Driver advances.
+func (d *Driver) Timers() *clock.Queue { return d.config.Timers }
+
+// UseKernelTimer suits a machine whose timers fire often. It saves four of five wake-ups for each, and costs
+// a file descriptor and a goroutine until Close. The caller must not hold the lock. See journal/wake-ups.md.
+func (d *Driver) UseKernelTimer() {
+	d.Run(func(clock.Instant) {
+		if !d.isClosed {
+			d.alarm.useKernelTimer()
+		}
+	})
+}
+
+// Close stops the timer for good. The caller must not hold the lock.
+func (d *Driver) Close() {
+	d.Run(func(clock.Instant) {
+		d.isClosed = true
+		d.alarm.close()
+	})
+}

@@ -1,0 +1,34 @@
+package driver
+
+import (
+	"sync"
+
+	"github.com/wirrin-logistics/holdfast/internal/ids"
+)
+
+// groupCount is the number of groups into which a host divides its callers.
+const groupCount = 64
+
+// Group is a Driver's lock for the goroutines of some identities. At most one goroutine of a group
+// waits for that lock, so hundreds of busy streams of one identity delay another identity by one hold.
+type Group struct {
+	*Driver
+	// turn is held while its holder waits for the Driver.
+	turn sync.Mutex
+}
+
+// Lock takes the Driver's lock after the group's earlier waiters.
+func (g *Group) Lock() {
+	g.turn.Lock()
+	g.Driver.Lock()
+	g.turn.Unlock()
+}
+
+// GetOrCreateGroup returns the Group of identity. The caller holds the Driver's lock.
+func (d *Driver) GetOrCreateGroup(identity ids.Identity) *Group {
+	index := int(identity % groupCount)
+	for len(d.groups) <= index {
+		d.groups = append(d.groups, &Group{Driver: d})
+	}
+	return d.groups[index]
+}
