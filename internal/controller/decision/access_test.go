@@ -217,8 +217,7 @@ func TestEveryChangeThatRefusesAnOpenClosesTheCircuit(t *testing.T) {
 			if random.IntN(3) != 0 {
 				continue
 			}
-			var scope Scope
-			scope.AddChanges(swept, state)
+			scope := NewScope(swept, state)
 			swept = state
 			for access, index := range maps.Clone(circuits) {
 				recorded := access

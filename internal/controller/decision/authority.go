@@ -3,20 +3,16 @@
 package decision
 
 import (
-	"bytes"
 	"context"
-	"crypto/ed25519"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
-	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
-	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 )
 
 // IndexWaitTimeout bounds the wait of a read whose min_index is ahead.
@@ -34,17 +30,10 @@ type Authority struct {
 	lease       Lease
 	credentials atomic.Pointer[pki.Credentials]
 	blocks      atomic.Pointer[Blocks]
-	signer      atomic.Pointer[signer]
 	sessions    sessionCache
 	beacons     sync.Map
 	statements  statementCache
-	keySet      atomic.Pointer[certifiedKeySet]
-}
-
-// signer caches the choice of signing key for one version of the membership.
-type signer struct {
-	member *apiv1.Controller
-	key    token.SigningKey
+	signer      atomic.Pointer[signer]
 }
 
 // New returns the Authority of the controller that holds credentials.
@@ -52,7 +41,6 @@ func New(credentials *pki.Credentials, configuration *store.Store, leaseSource L
 	authority := &Authority{clusterID: credentials.ClusterID, store: configuration, lease: leaseSource}
 	authority.credentials.Store(credentials)
 	authority.blocks.Store(&Blocks{})
-	authority.signer.Store(&signer{})
 	return authority
 }
 
@@ -96,25 +84,4 @@ func CheckIndex(snapshot *store.Snapshot, minIndex uint64) error {
 			snapshot.Index(), minIndex).WithIndex(snapshot.Index())
 	}
 	return nil
-}
-
-// selectSigningKey returns this controller's committed key with the greatest ID.
-func (a *Authority) selectSigningKey(snapshot *store.Snapshot) (token.SigningKey, error) {
-	credentials := a.credentials.Load()
-	member := snapshot.Controller(ids.Controller(credentials.ID))
-	current := a.signer.Load()
-	if current.member != member {
-		current = &signer{member: member}
-		for _, committed := range member.GetSigningKeys() {
-			private := credentials.SigningKey(committed.Id)
-			if committed.Id >= current.key.ID.Key && bytes.Equal(private.Public().(ed25519.PublicKey), committed.PublicKey) {
-				current.key = token.SigningKey{ID: token.KeyID{Controller: ids.Controller(credentials.ID), Key: committed.Id}, Private: private}
-			}
-		}
-		a.signer.Store(current)
-	}
-	if current.key.Private == nil {
-		return token.SigningKey{}, apierror.New(apierror.NotReady, "controller %q has no committed signing key", credentials.Name)
-	}
-	return current.key, nil
 }

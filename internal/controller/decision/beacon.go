@@ -25,11 +25,11 @@ type verifiedBeacon struct {
 
 // SignBeacon returns nil while cluster time or the signing key is unknown.
 func (a *Authority) SignBeacon(state *State) *wirev1.Beacon {
-	key, _ := a.selectSigningKey(state.Snapshot)
-	if key.Private == nil || !state.Status.Ready || state.Status.ClusterTime.IsZero() {
+	signer, _ := a.readSigner(state.Snapshot)
+	if signer == nil || !state.Status.Ready || state.Status.ClusterTime.IsZero() {
 		return nil
 	}
-	return token.SignBeacon(key, a.clusterID, state.Status.ClusterTime)
+	return token.SignBeacon(signer.key, a.clusterID, state.Status.ClusterTime)
 }
 
 func (a *Authority) verifyBeacon(state *State, beacon *wirev1.Beacon) error {

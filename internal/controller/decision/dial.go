@@ -72,23 +72,24 @@ func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wir
 	view := state.Snapshot.View(identity.ID)
 	reply := &wirev1.DialReply{Index: state.Snapshot.Index(), Confirmation: a.newConfirmation(state, &identity, view, session.expiryMs())}
 	if !isListed(&session, request.Token, view, access.Service) {
-		key, err := a.selectSigningKey(state.Snapshot)
+		grants, err := a.signGrants(state, request.Device, []uint32{uint32(access.Service)}, session.expiryMs())
 		if err != nil {
 			return nil, 0, err
 		}
-		reply.Grant = a.signGrants(state, key, request.Device, []uint32{uint32(access.Service)}, session.expiryMs())[0]
+		reply.Grant = grants[0]
 	}
 	return reply, access.Service, nil
 }
 
 // signGrants returns the encoded grants that together list serviceIDs, which is ascending.
-func (a *Authority) signGrants(state *State, key token.SigningKey, device *wirev1.Device, serviceIDs []uint32, sessionExpiryMs int64) (grants [][]byte) {
-	for len(serviceIDs) > 0 {
+func (a *Authority) signGrants(state *State, device *wirev1.Device, serviceIDs []uint32, sessionExpiryMs int64) (grants [][]byte, err error) {
+	signer, err := a.readSigner(state.Snapshot)
+	for err == nil && len(serviceIDs) > 0 {
 		grant := &wirev1.Grant{IdentityId: device.IdentityId, PublicKey: device.PublicKey, ExpiryMs: min(sessionExpiryMs, state.ServeDeadlineMs())}
 		serviceIDs = token.FillGrant(grant, serviceIDs)
-		grants = append(grants, token.Encode(token.SignGrantStatement(key, a.clusterID, grant)))
+		grants = append(grants, token.Encode(token.SignGrantStatement(signer.key, a.clusterID, grant)))
 	}
-	return grants
+	return grants, err
 }
 
 // isListed reports whether a verified token lists service. It parses the token only if the

@@ -3,6 +3,7 @@ package decision
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -10,12 +11,14 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/auth/token"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// certifiedKeySet is the committed signing keys at one version of the membership, under one certificate.
-type certifiedKeySet struct {
+// signer is this controller's committed key with the greatest ID, and all committed signing keys, at one version of the membership, under one certificate.
+type signer struct {
+	key         token.SigningKey
 	version     uint64
 	credentials *pki.Credentials
 	hash        []byte
@@ -23,22 +26,27 @@ type certifiedKeySet struct {
 }
 
 // selectUnlessHeld returns nil if heldHash names the same keys.
-func (k *certifiedKeySet) selectUnlessHeld(heldHash []byte) *wirev1.CertifiedKeySet {
+func (k *signer) selectUnlessHeld(heldHash []byte) *wirev1.CertifiedKeySet {
 	if bytes.Equal(heldHash, k.hash) {
 		return nil
 	}
 	return k.certified
 }
 
-// readKeys returns this controller's signing key, and the key set that lists it.
-func (a *Authority) readKeys(snapshot *store.Snapshot) (token.SigningKey, *certifiedKeySet, error) {
-	key, err := a.selectSigningKey(snapshot)
-	if err != nil {
-		return key, nil, err
-	}
+func (a *Authority) readSigner(snapshot *store.Snapshot) (*signer, error) {
 	version, credentials := snapshot.Version(apiv1.Kind_KIND_CONTROLLER), a.credentials.Load()
-	if cached := a.keySet.Load(); cached != nil && cached.version == version && cached.credentials == credentials {
-		return key, cached, nil
+	if cached := a.signer.Load(); cached != nil && cached.version == version && cached.credentials == credentials {
+		return cached, nil
+	}
+	var key token.SigningKey
+	for _, committed := range snapshot.Controller(ids.Controller(credentials.ID)).GetSigningKeys() {
+		private := credentials.SigningKey(committed.Id)
+		if committed.Id >= key.ID.Key && bytes.Equal(private.Public().(ed25519.PublicKey), committed.PublicKey) {
+			key = token.SigningKey{ID: token.KeyID{Controller: ids.Controller(credentials.ID), Key: committed.Id}, Private: private}
+		}
+	}
+	if key.Private == nil {
+		return nil, apierror.New(apierror.NotReady, "controller %q has no committed signing key", credentials.Name)
 	}
 	keySet := &wirev1.KeySet{Index: version}
 	for controller := range snapshot.Controllers() {
@@ -51,11 +59,11 @@ func (a *Authority) readKeys(snapshot *store.Snapshot) (token.SigningKey, *certi
 	})
 	certified, err := token.CertifyKeySet(credentials, keySet)
 	if err != nil {
-		return key, nil, err
+		return nil, err
 	}
-	built := &certifiedKeySet{version: version, credentials: credentials, hash: token.HashKeySet(keySet), certified: certified}
-	a.keySet.Store(built)
-	return key, built, nil
+	built := &signer{key: key, version: version, credentials: credentials, hash: token.HashKeySet(keySet), certified: certified}
+	a.signer.Store(built)
+	return built, nil
 }
 
 // SignTime answers an endpoint's nonce with cluster time and the signing keys, at any lease age.
@@ -66,12 +74,12 @@ func (a *Authority) SignTime(state *State, request *wirev1.KeysRequest) (*wirev1
 	if state.Status.ClusterTime.IsZero() {
 		return nil, state.NewError(apierror.NotReady, "the controller does not know cluster time")
 	}
-	key, keySet, err := a.readKeys(state.Snapshot)
+	signer, err := a.readSigner(state.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	statement := &wirev1.TimeStatement{Nonce: request.Nonce, TimeMs: state.Status.ClusterTime.UnixMilli(), KeySetHash: keySet.hash}
-	return &wirev1.KeysReply{Time: token.SignTimeStatement(key, a.clusterID, statement), KeySet: keySet.selectUnlessHeld(request.KeySetHash)}, nil
+	statement := &wirev1.TimeStatement{Nonce: request.Nonce, TimeMs: state.Status.ClusterTime.UnixMilli(), KeySetHash: signer.hash}
+	return &wirev1.KeysReply{Time: token.SignTimeStatement(signer.key, a.clusterID, statement), KeySet: signer.selectUnlessHeld(request.KeySetHash)}, nil
 }
 
 func checkNonce(nonce []byte) error {

@@ -62,15 +62,15 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 	if !a.verifyListener(state, listener, service.GetName()) {
 		return nil, state.NewError(apierror.InvalidArgument, "binding=%x of service %q does not match its keys or its proof", uint64(listener.Binding), service.GetName())
 	}
-	key, err := a.selectSigningKey(state.Snapshot)
+	signer, err := a.readSigner(state.Snapshot)
 	if err != nil {
 		return nil, err
 	}
 	deadlineMs := state.ServeDeadlineMs()
-	if cached := listener.statement.Load(); cached.isReusable(state, service, key.ID) {
+	if cached := listener.statement.Load(); cached.isReusable(state, service, signer.key.ID) {
 		return cached, nil
 	}
-	signed := token.SignListenerStatement(key, a.clusterID, &wirev1.ListenerStatement{
+	signed := token.SignListenerStatement(signer.key, a.clusterID, &wirev1.ListenerStatement{
 		ServiceId:        service.Id,
 		ServiceName:      service.Name,
 		HostId:           uint32(listener.Host),
@@ -82,7 +82,7 @@ func (a *Authority) SignListener(state *State, listener *Listener) (*Statement, 
 		Index:            state.Snapshot.Index(),
 		DestinationsHash: token.HashDestinations(service.Addresses, service.Ports),
 	})
-	statement := &Statement{Encoded: token.Encode(signed), ExpiryMs: deadlineMs, service: service, signer: key.ID}
+	statement := &Statement{Encoded: token.Encode(signed), ExpiryMs: deadlineMs, service: service, signer: signer.key.ID}
 	listener.statement.Store(statement)
 	return statement, nil
 }

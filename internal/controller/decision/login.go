@@ -36,19 +36,14 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 	if err != nil {
 		return nil, err
 	}
-	if serviceIDs := reply.Confirmation.ServiceIds; len(serviceIDs) > token.MaxListedServices {
-		key, err := a.selectSigningKey(state.Snapshot)
-		if err != nil {
-			return nil, err
-		}
-		reply.Grants = a.signGrants(state, key, request.Device, serviceIDs[token.MaxListedServices:], reply.Confirmation.SessionExpiryMs)
-	}
+	serviceIDs := reply.Confirmation.ServiceIds
+	reply.Grants, err = a.signGrants(state, request.Device, serviceIDs[min(len(serviceIDs), token.MaxListedServices):], reply.Confirmation.SessionExpiryMs)
 	if request.WithView {
 		if view := state.readView(&identity, nil); len(view.View) <= maxLoginViewSize {
 			reply.View = view
 		}
 	}
-	return reply, nil
+	return reply, err
 }
 
 // LoginWithCertificate issues a session to a device whose TLS handshake with
@@ -76,7 +71,7 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 	if err := state.Snapshot.CheckStaffLogin(identity, request.IdToken, now); err != nil {
 		return nil, state.AddIndex(err)
 	}
-	key, keySet, err := a.readKeys(state.Snapshot)
+	signer, err := a.readSigner(state.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -94,13 +89,13 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		Attributes:   identity.Attributes,
 		IsStaff:      identity.Staff != nil,
 		Nonce:        request.Nonce,
-		KeySetHash:   keySet.hash,
-		KeyID:        key.ID,
+		KeySetHash:   signer.hash,
+		KeyID:        signer.key.ID,
 	}
 	for i := range session.ServiceIDs {
 		session.ServiceIDs[i] = ids.Service(view.ServiceIDs[i])
 	}
-	encoded, err := token.IssueSession(key, session)
+	encoded, err := token.IssueSession(signer.key, session)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +109,7 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 		LeaseLimitMs:     uint32(limits.LoginLimit().Milliseconds()),
 		RenewBeforeMs:    renewBeforeMs,
 		RenewCertificate: pki.IsRenewalDue(time.UnixMilli(request.Device.CertificateExpiryMs), now, renewBeforeMs),
-		KeySet:           keySet.selectUnlessHeld(request.KeySetHash),
+		KeySet:           signer.selectUnlessHeld(request.KeySetHash),
 		Confirmation:     a.newConfirmation(state, identity, view, session.ExpiresAt.UnixMilli()),
 	}, nil
 }

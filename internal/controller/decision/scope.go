@@ -1,69 +1,58 @@
 package decision
 
 import (
+	"slices"
+
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
 // filterBitCount keeps the filters of a Scope in the L1 cache.
 const filterBitCount = 1 << 16
 
-// filter is a set of IDs with false positives.
-type filter [filterBitCount / 64]uint64
+// filter is a set of IDs with false positives. It is nil if empty.
+type filter[ID ~uint32] []uint64
 
-func (f *filter) add(id uint32)             { f[id%filterBitCount/64] |= 1 << (id % 64) }
-func (f *filter) mayContain(id uint32) bool { return f[id%filterBitCount/64]&(1<<(id%64)) != 0 }
+func newFilter[ID ~uint32](members []ID) filter[ID] {
+	if len(members) == 0 {
+		return nil
+	}
+	set := make(filter[ID], filterBitCount/64)
+	for _, id := range members {
+		set[id%filterBitCount/64] |= 1 << (id % 64)
+	}
+	return set
+}
+
+func (f filter[ID]) mayContain(id ID) bool {
+	return f != nil && f[id%filterBitCount/64]&(1<<(id%64)) != 0
+}
 
 // Scope selects the accesses whose Check may have changed to a denial, so that a sweep evaluates
 // only those. The zero Scope is empty.
 type Scope struct {
-	all        bool
-	nonEmpty   bool
-	identities filter
-	services   filter
-	routers    filter
+	// IsAll selects every access.
+	IsAll      bool
+	identities filter[ids.Identity]
+	services   filter[ids.Service]
+	routers    filter[ids.Router]
 }
 
-// AddChanges extends s by everything that happened between two states, of which previous is the older.
-func (s *Scope) AddChanges(previous, current *State) {
-	revocations := current.Snapshot.RevocationsSince(previous.Snapshot.Index())
-	if revocations.All || revocations.Lost != nil {
-		s.AddAll()
-	}
-	for _, id := range revocations.Identities {
-		s.add(&s.identities, uint32(id))
-	}
-	for _, id := range revocations.Services {
-		s.add(&s.services, uint32(id))
-	}
-	for _, id := range revocations.Routers {
-		s.add(&s.routers, uint32(id))
-	}
+// NewScope covers everything that happened between two states, of which previous is the older.
+func NewScope(previous, current *State) *Scope {
+	revoked := current.Snapshot.RevocationsSince(previous.Snapshot.Index())
 	if current.Blocks != previous.Blocks {
-		for id := range current.Blocks.All() {
-			s.add(&s.identities, uint32(id))
-		}
+		revoked.Identities = slices.AppendSeq(revoked.Identities, current.Blocks.All())
 	}
+	return &Scope{revoked.All || revoked.Lost != nil, newFilter(revoked.Identities), newFilter(revoked.Services), newFilter(revoked.Routers)}
 }
-
-func (s *Scope) add(set *filter, id uint32) {
-	set.add(id)
-	s.nonEmpty = true
-}
-
-// AddAll selects every access.
-func (s *Scope) AddAll() {
-	s.all = true
-	s.nonEmpty = true
-}
-
-// IsAll reports whether s selects every access.
-func (s *Scope) IsAll() bool { return s.all }
 
 // IsEmpty reports whether s selects nothing.
-func (s *Scope) IsEmpty() bool { return !s.nonEmpty }
+func (s *Scope) IsEmpty() bool {
+	return !s.IsAll && len(s.identities)+len(s.services)+len(s.routers) == 0
+}
 
 // MayContain is false only if an access with these fields needs no new check.
 func (s *Scope) MayContain(client, host ids.Identity, service ids.Service, ingress, egress ids.Router) bool {
-	return s.all || s.identities.mayContain(uint32(client)) || s.identities.mayContain(uint32(host)) ||
-		s.services.mayContain(uint32(service)) || s.routers.mayContain(uint32(ingress)) || s.routers.mayContain(uint32(egress))
+	return s.IsAll || s.identities.mayContain(client) || s.identities.mayContain(host) ||
+		s.services.mayContain(service) || s.routers.mayContain(ingress) || s.routers.mayContain(egress)
 }

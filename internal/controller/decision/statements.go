@@ -38,16 +38,16 @@ func (s *Statement) isReusable(state *State, service *apiv1.Service, signer toke
 
 // SignService returns the statement of the addresses and ports of service.
 func (a *Authority) SignService(state *State, service *apiv1.Service) (*Statement, error) {
-	key, err := a.selectSigningKey(state.Snapshot)
+	signer, err := a.readSigner(state.Snapshot)
 	if err != nil {
 		return nil, err
 	}
 	cached, _ := a.statements.services.Load(ids.Service(service.Id))
-	if statement, _ := cached.(*Statement); statement.isReusable(state, service, key.ID) {
+	if statement, _ := cached.(*Statement); statement.isReusable(state, service, signer.key.ID) {
 		return statement, nil
 	}
-	statement := &Statement{ExpiryMs: state.ServeDeadlineMs(), service: service, signer: key.ID}
-	statement.Encoded = token.Encode(token.SignServiceStatement(key, a.clusterID, &wirev1.ServiceStatement{
+	statement := &Statement{ExpiryMs: state.ServeDeadlineMs(), service: service, signer: signer.key.ID}
+	statement.Encoded = token.Encode(token.SignServiceStatement(signer.key, a.clusterID, &wirev1.ServiceStatement{
 		ServiceId: service.Id, Index: state.Snapshot.Index(), ExpiryMs: statement.ExpiryMs, Addresses: service.Addresses, Ports: service.Ports,
 	}))
 	a.statements.services.Store(ids.Service(service.Id), statement)
@@ -65,7 +65,7 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 		return nil
 	}
 	identity, exists := state.Snapshot.Identity(id)
-	key, err := a.selectSigningKey(state.Snapshot)
+	signer, err := a.readSigner(state.Snapshot)
 	if !exists || err != nil || state.Status.ClusterTime.IsZero() {
 		return nil
 	}
@@ -76,9 +76,9 @@ func (a *Authority) signAttributes(state *State, id ids.Identity) []byte {
 	switch {
 	case nowMs >= next.neededUntilMs:
 		next.encoded = nil
-	case next.signer != key.ID:
-		next.signer = key.ID
-		next.encoded = token.Encode(token.SignAttributeStatement(key, a.clusterID, &wirev1.AttributeStatement{
+	case next.signer != signer.key.ID:
+		next.signer = signer.key.ID
+		next.encoded = token.Encode(token.SignAttributeStatement(signer.key, a.clusterID, &wirev1.AttributeStatement{
 			IdentityId: uint32(id), Index: lossIndex, Attributes: identity.Attributes,
 		}))
 	}

@@ -44,8 +44,8 @@ type AuditEvent struct {
 }
 
 func (g *Gateway) emitAudit(event AuditEvent) {
-	if g.audit != nil {
-		g.audit(event)
+	if g.options.Audit != nil {
+		g.options.Audit(event)
 	}
 }
 
@@ -54,7 +54,7 @@ func (g *Gateway) auditDecision(state *decision.State, kind operation, device *w
 	if err == nil && kind != operationLogin && kind != operationRenew {
 		return
 	}
-	event := AuditEvent{Kind: AuditDenial, Operation: operationNames[kind], Router: routerName, Index: state.Snapshot.Index(), Err: err}
+	event := AuditEvent{Kind: AuditDenial, Operation: handlings[kind].name, Router: routerName, Index: state.Snapshot.Index(), Err: err}
 	switch code := apierror.CodeOf(err); {
 	case code == 0 && kind == operationLogin:
 		event.Kind = AuditLogin
@@ -82,7 +82,7 @@ func (g *Gateway) auditDecision(state *decision.State, kind operation, device *w
 func (g *Gateway) auditLostCircuits(router *ingress) {
 	if router.table != nil && router.table.Len() > 0 {
 		g.emitAudit(AuditEvent{
-			Kind: AuditLostCircuits, Router: g.store.Current().FormatRouterName(router.id),
+			Kind: AuditLostCircuits, Router: g.options.Store.Current().FormatRouterName(router.id),
 			// The router may only be cut off from this controller, so Count, which is of lost events, stays 0.
 			Operation: fmt.Sprintf("the router has left this controller with %d circuits open; if it has crashed, they have no end", router.table.Len()),
 		})

@@ -26,7 +26,7 @@ type BlockRelay interface {
 // runBlockLoop pushes the pending blocks to every router after each change.
 func (g *Gateway) runBlockLoop() {
 	for {
-		changed := g.blocks.Changed()
+		changed := g.options.Blocks.Changed()
 		g.PushBlocks()
 		select {
 		case <-changed:
@@ -47,12 +47,12 @@ func (g *Gateway) PushBlocks() {
 func (c *Connection) pushBlocks() {
 	c.pushMutex.Lock()
 	defer c.pushMutex.Unlock()
-	pending := c.gateway.blocks.ListSigned()
+	pending := c.gateway.options.Blocks.ListSigned()
 	if c.ingress == nil || len(pending) == 0 && !c.hasSentBlocks {
 		return
 	}
 	c.hasSentBlocks = len(pending) > 0
-	list := &wirev1.BlockList{Index: c.gateway.store.Current().Index()}
+	list := &wirev1.BlockList{Index: c.gateway.options.Store.Current().Index()}
 	for _, block := range pending {
 		encoded, _ := block.MarshalVT() // The generated encoder has no failure case.
 		list.Blocks = append(list.Blocks, &wirev1.RelayedBlock{IdentityId: block.IdentityId, SignedBlock: encoded})
@@ -70,13 +70,13 @@ func (g *Gateway) acceptBlocks(offered *wirev1.BlockList) (*wirev1.BlockList, er
 	var settled store.Revocations
 	for _, relayed := range offered.Blocks {
 		block := &apiv1.PendingBlock{}
-		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.blocks.AcceptBlock(block) {
+		if block.UnmarshalVT(relayed.SignedBlock) == nil && block.IdentityId == relayed.IdentityId && g.options.Blocks.AcceptBlock(block) {
 			reply.Blocks = append(reply.Blocks, relayed)
 		} else {
 			settled.Disabled = append(settled.Disabled, ids.Identity(relayed.IdentityId))
 		}
 	}
-	snapshot := g.store.Current()
+	snapshot := g.options.Store.Current()
 	reply.Index = snapshot.Index()
 	reply.Denials = slices.DeleteFunc(decision.ListDenials(snapshot, settled), func(denial *wirev1.Denial) bool { return denial.ValidKeyPrefix != 0 })
 	return reply, nil

@@ -6,6 +6,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -21,9 +22,9 @@ const (
 // CollectChanges records the changes of presence for the next statuses. It reports whether those name a router
 // that routes must leave, and whether they may outdate a ticket. Calls must not overlap.
 func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	changes := g.network.CollectChanges(&state)
-	g.changes.update(changes, g.readClock())
+	g.changes.update(changes, g.options.ReadClock())
 	outdatesTickets = len(changes.GetPresence()) > 0 || state.Snapshot.AccessVersion() != g.collectedAccessVersion
 	g.collectedAccessVersion = state.Snapshot.AccessVersion()
 	return len(changes.GetAvoidedRouters()) > 0, outdatesTickets
@@ -32,8 +33,8 @@ func (g *Gateway) CollectChanges() (outdatesRoutes, outdatesTickets bool) {
 // runChangeLoop collects changes, and starts an early round of the statuses that carry them.
 func (g *Gateway) runChangeLoop() {
 	for g.ctx.Err() == nil {
-		committed := g.store.Changed()
-		if outdatesRoutes, outdatesTickets := g.CollectChanges(); outdatesRoutes || outdatesTickets && g.plan.Load().RouterCount() <= maxEagerConnections {
+		committed := g.options.Store.Changed()
+		if outdatesRoutes, outdatesTickets := g.CollectChanges(); outdatesRoutes || outdatesTickets && g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER) <= maxEagerConnections {
 			g.statusTrigger.signal()
 		}
 		time.Sleep(collectInterval)

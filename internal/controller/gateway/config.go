@@ -21,23 +21,19 @@ type configDigest struct {
 
 // readPlan returns a plan that is at least as recent as snapshot.
 func (g *Gateway) readPlan(snapshot *store.Snapshot) *routing.Plan {
-	index := routing.ComputePlanIndex(snapshot)
-	if plan := g.plan.Load(); plan.Index() >= index {
-		return plan
-	}
 	g.planMutex.Lock()
 	defer g.planMutex.Unlock()
-	if g.plan.Load().Index() < index {
-		g.plan.Store(routing.NewPlan(snapshot))
+	if g.plan == nil || g.plan.Index() < routing.ComputePlanIndex(snapshot) {
+		g.plan = routing.NewPlan(snapshot)
 	}
-	return g.plan.Load()
+	return g.plan
 }
 
 // PushConfigs sends the configurations that have changed. Only transit routers are
 // dialed, so the connection of an edge router changes none. Calls must not overlap.
 func (g *Gateway) PushConfigs() {
-	g.network.SetRouters(g.store)
-	plan := g.readPlan(g.store.Current())
+	g.network.SetRouters(g.options.Store)
+	plan := g.readPlan(g.options.Store.Current())
 	if !g.configStale.Swap(false) && plan == g.pushedPlan {
 		return
 	}
@@ -47,17 +43,11 @@ func (g *Gateway) PushConfigs() {
 	}
 }
 
-// invalidateConfigs is for changes that the store does not announce.
-func (g *Gateway) invalidateConfigs() {
-	g.configStale.Store(true)
-	g.configTrigger.signal()
-}
-
 func (c *Connection) pushConfig() {
 	c.pushMutex.Lock()
 	defer c.pushMutex.Unlock()
 	g := c.gateway
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	if state.CheckLease(lease.Maintain) != nil {
 		// The status loop starts another round once the controller is ready.
 		g.configStale.Store(true)
@@ -68,7 +58,7 @@ func (c *Connection) pushConfig() {
 	if config == nil || c.ingress == nil {
 		return
 	}
-	config.Roots, config.RenewBeforeMs = g.authority.ListRoots(state.Snapshot), state.Snapshot.Settings().GetRenewBeforeMs()
+	config.Roots, config.RenewBeforeMs = g.ListRoots(state.Snapshot), state.Snapshot.Settings().GetRenewBeforeMs()
 	// Marshaling fails only for required fields, and proto3 has none.
 	encoded, _ := config.MarshalVT()
 	if digest := (configDigest{plan.ClusterEpoch(), sha256.Sum256(encoded)}); digest != c.sentConfig {

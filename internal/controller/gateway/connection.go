@@ -40,6 +40,12 @@ type Wire interface {
 	Close()
 }
 
+// source is a router, or a share of the HTTPS clients.
+type source struct {
+	lanes   schedule.Source
+	budgets budgets
+}
+
 // Connection is one router's control connection.
 type Connection struct {
 	gateway  *Gateway
@@ -59,10 +65,7 @@ type Connection struct {
 	// released is closed by Release.
 	released chan struct{}
 
-	lanes [schedule.ClassCount]schedule.Lane
-	// reportLane keeps circuit reports in order.
-	reportLane schedule.Lane
-	budgets    budgets
+	source
 
 	// silentTickCount belongs to the status loop, and so does changesIndex after the Hello.
 	silentTickCount int
@@ -74,13 +77,15 @@ type Connection struct {
 	pushMutex     sync.Mutex
 	sentConfig    configDigest
 	hasSentBlocks bool
+	// witnessAnswers holds the unanswered queries by nonce.
+	witnessAnswers map[uint64]chan *wirev1.WitnessReport
 }
 
 // refuse sends reason to peer, and closes wire.
 func (g *Gateway) refuse(wire Wire, peer pki.Peer, reason error) {
 	// checkDuplicate logs its own refusals, at a bounded rate.
 	if apierror.CodeOf(reason) != apierror.Conflict {
-		g.logger.Warn("refused a control connection", "router", peer.Name, "error", reason)
+		g.options.Logger.Warn("refused a control connection", "router", peer.Name, "error", reason)
 	}
 	_ = wire.SendMessage(nil, protocol.Flow{}, protocol.FlagUrgent, newErrorMessage(0, reason))
 	wire.CloseAfterFlush(flushTimeout)
@@ -104,7 +109,7 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	if len(hello.Version) > maxVersionLength || !utf8.ValidString(hello.Version) {
 		return nil, apierror.New(apierror.InvalidArgument, "the version is too long or not UTF-8: length=%d limit=%d", len(hello.Version), maxVersionLength)
 	}
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	_, err := state.AuthenticateRouter(peer)
 	if err != nil && state.Status.Ready {
 		return nil, err
@@ -112,11 +117,12 @@ func (g *Gateway) Accept(peer pki.Peer, hello *wirev1.Hello, wire Wire, executor
 	isVerified := err == nil
 	c := &Connection{
 		gateway: g, wire: wire, executor: executor, peer: peer, id: ids.Router(peer.ID),
-		incarnation: ids.Incarnation(hello.Incarnation), address: hello.Address, released: make(chan struct{}), reportLane: schedule.Lane{Ordered: true},
+		incarnation: ids.Incarnation(hello.Incarnation), address: hello.Address, released: make(chan struct{}),
+		changesIndex: hello.ChangesIndex, cursor: g.changes.newCursor(), witnessAnswers: map[uint64]chan *wirev1.WitnessReport{},
 	}
-	c.changesIndex, c.cursor = hello.ChangesIndex, g.changes.newCursor()
-	g.witness.ObserveRouter(c.id, hello.Witness)
-	g.network.SetRouters(g.store)
+	c.lanes.ID = uint64(peer.ID)
+	g.options.Witness.ObserveRouter(c.id, hello.Witness)
+	g.network.SetRouters(g.options.Store)
 	g.sendStatus([]*Connection{c})
 	if err := g.register(c, hello, isVerified); err != nil {
 		return nil, err
@@ -143,7 +149,8 @@ func (g *Gateway) register(conn *Connection, hello *wirev1.Hello, verified bool)
 		return nil
 	}
 	if addressChanged {
-		g.invalidateConfigs()
+		g.configStale.Store(true)
+		g.configTrigger.signal()
 	}
 	if !g.ingresses.Has(conn.id) {
 		g.ingresses.Set(conn.id, &ingress{id: conn.id})
@@ -176,9 +183,9 @@ func (c *Connection) Release() {
 		defer router.mutex.Unlock()
 		if router.conn == c {
 			router.conn = nil
-			router.disconnectedAt = g.readClock()
-			if g.observer != nil {
-				g.observer.ObserveDisconnect(c.id, router.disconnectedAt.Sub(c.wire.LastReceived()))
+			router.disconnectedAt = g.options.ReadClock()
+			if g.options.Observer != nil {
+				g.options.Observer.ObserveDisconnect(c.id, router.disconnectedAt.Sub(c.wire.LastReceived()))
 			}
 		}
 	}
@@ -214,30 +221,30 @@ func (c *Connection) Receive(payload []byte, batch *transport.Batch) (err error)
 		err = c.reporter.ReportLinks(body.Links)
 	case *wirev1.RouterMessage_Presence:
 		err = c.reporter.ReportPresence(body.Presence)
-		if c.gateway.observer != nil {
-			c.gateway.observer.ObserveTerminators(c.id, body.Presence)
+		if c.gateway.options.Observer != nil {
+			c.gateway.options.Observer.ObserveTerminators(c.id, body.Presence)
 		}
 	case *wirev1.RouterMessage_Subscription:
 		c.gateway.changes.subscribe(&c.cursor, body.Subscription)
 	case *wirev1.RouterMessage_Witness:
-		c.gateway.deliverWitnessReport(c, body.Witness)
+		c.endWitnessQuery(body.Witness.GetNonce(), body.Witness)
 	default:
 		received.submit(len(payload))
 	}
 	if err != nil {
-		c.gateway.logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)
+		c.gateway.options.Logger.Warn("ignored part of a report", "router", c.peer.Name, "error", err)
 	}
 	return nil
 }
 
 // observeDevices holds the ingress's mutex, so that a replaced connection reports nothing more.
 func (c *Connection) observeDevices(report *wirev1.DeviceReport) {
-	if c.gateway.observer == nil {
+	if c.gateway.options.Observer == nil {
 		return
 	}
 	c.ingress.mutex.Lock()
 	defer c.ingress.mutex.Unlock()
 	if c.ingress.conn == c {
-		c.gateway.observer.ObserveDevices(c.id, report)
+		c.gateway.options.Observer.ObserveDevices(c.id, report)
 	}
 }

@@ -32,7 +32,7 @@ func (r *Request) decide(state *decision.State) (*wirev1.ControllerMessage, erro
 	c, g := r.conn, r.conn.gateway
 	switch body := r.message.Body.(type) {
 	case *wirev1.RouterMessage_Login:
-		reply, err := g.authority.LoginThroughRouter(state, c.id, body.Login)
+		reply, err := g.LoginThroughRouter(state, c.id, body.Login)
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Login{Login: reply}}, err
 	case *wirev1.RouterMessage_Lookup:
 		reply, err := g.decideLookup(state, body.Lookup)
@@ -41,13 +41,13 @@ func (r *Request) decide(state *decision.State) (*wirev1.ControllerMessage, erro
 		reply, err := c.decideDial(state, body.Dial)
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Dial{Dial: reply}}, err
 	case *wirev1.RouterMessage_Bind:
-		reply, err := g.authority.AuthorizeBind(state, c.id, body.Bind)
+		reply, err := g.AuthorizeBind(state, c.id, body.Bind)
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Bind{Bind: reply}}, err
 	case *wirev1.RouterMessage_Renew:
 		reply, err := c.decideRenewal(state, body.Renew)
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Renew{Renew: reply}}, err
 	case *wirev1.RouterMessage_Keys:
-		reply, err := g.authority.SignTime(state, body.Keys)
+		reply, err := g.SignTime(state, body.Keys)
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Keys{Keys: reply}}, err
 	case *wirev1.RouterMessage_Path:
 		reply, err := c.findReturnPath(state, body.Path)
@@ -70,40 +70,40 @@ func (r *Request) decide(state *decision.State) (*wirev1.ControllerMessage, erro
 		}
 		reply, err := state.Revalidate(c.id, body.Revalidate)
 		if err == nil {
-			reply.AttributeStatements = g.authority.CollectAttributeStatements(state, body.Revalidate.Accesses)
+			reply.AttributeStatements = g.CollectAttributeStatements(state, body.Revalidate.Accesses)
 		}
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revalidate{Revalidate: reply}}, err
 	case *wirev1.RouterMessage_Blocks:
 		reply, err := g.acceptBlocks(body.Blocks)
 		return &wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Blocks{Blocks: reply}}, err
 	}
-	return nil, apierror.New(apierror.Internal, "operation %q has no decision", operationNames[r.operation])
+	return nil, apierror.New(apierror.Internal, "operation %q has no decision", handlings[r.operation].name)
 }
 
 func (g *Gateway) decideLookup(state *decision.State, lookup *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
 	if lookup.Directory {
 		return g.lookUpDirectory(state, lookup)
 	}
-	return g.authority.LookupWithSession(state, lookup)
+	return g.LookupWithSession(state, lookup)
 }
 
 func (c *Connection) decideRenewal(state *decision.State, renew *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
 	if renew.Device == nil {
-		return c.gateway.authority.RenewRouter(state, c.peer)
+		return c.gateway.RenewRouter(state, c.peer)
 	}
-	return c.gateway.authority.RenewWithSession(state, renew)
+	return c.gateway.RenewWithSession(state, renew)
 }
 
 func (c *Connection) decideDial(state *decision.State, dial *wirev1.DialRequest) (*wirev1.DialReply, error) {
 	g := c.gateway
-	reply, service, err := g.authority.AuthorizeDial(state, c.id, dial)
+	reply, service, err := g.AuthorizeDial(state, c.id, dial)
 	if err := cmp.Or(checkBatchLength("held", len(dial.Held), maxHeldCount), err); err != nil {
 		return nil, err
 	}
 	if dial.HasFailed {
 		g.auditDecision(state, operationDial, dial.Device, c.peer.Name, dial.Service, apierror.New(apierror.NoPath, "no host of the service answers"))
 	}
-	batch := g.network.NewTicketBatch(state, g.authority, c.id)
+	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	offer, err := batch.BuildOffer(service, ids.Binding(dial.Binding))
 	if err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (c *Connection) issueTickets(state *decision.State, request *wirev1.TicketR
 		return nil, err
 	}
 	g := c.gateway
-	batch := g.network.NewTicketBatch(state, g.authority, c.id)
+	batch := g.network.NewTicketBatch(state, g.Authority, c.id)
 	reply := &wirev1.TicketReply{Index: state.Snapshot.Index(), Verdicts: batch.JudgeHeld(request.Held)}
 	for _, id := range request.ServiceIds {
 		if state.Snapshot.Service(ids.Service(id)) == nil {
@@ -195,11 +195,11 @@ func (c *Connection) confirmSessions(state *decision.State, request *wirev1.Conf
 
 func (c *Connection) confirmSession(state *decision.State, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
 	if check.Token != "" {
-		if err := c.budgets.admit(check.Device.GetIdentityId(), dialBudget, c.gateway.readClock()); err != nil {
+		if err := c.budgets.admit(check.Device.GetIdentityId(), dialBudget, c.gateway.options.ReadClock()); err != nil {
 			return nil, err
 		}
 	}
-	confirmation, err := c.gateway.authority.ConfirmSession(state, c.id, check)
+	confirmation, err := c.gateway.ConfirmSession(state, c.id, check)
 	floor := c.gateway.computeIndexFloor(err, check.MinIndex, check.Token)
 	return confirmation, cmp.Or(decision.CheckIndex(state.Snapshot, floor), err)
 }

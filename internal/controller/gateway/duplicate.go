@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -28,43 +27,22 @@ type duplicate struct {
 // checkDuplicate returns CONFLICT if another process of the same router answers on its connection.
 // A restarted router waits here only if its previous process died silently within the last heartbeat.
 func (g *Gateway) checkDuplicate(peer pki.Peer, hello *wirev1.Hello, source net.Addr) error {
-	id, state := ids.Router(peer.ID), g.authority.ReadState()
-	current := g.findConnection(id)
-	isOtherProcess := current != nil && current.incarnation != ids.Incarnation(hello.Incarnation)
-	if _, refusal := state.AuthenticateRouter(peer); refusal == nil && isOtherProcess && g.isAnswering(current) {
-		return g.recordDuplicate(peer, hello, source, current)
+	state, current := g.ReadState(), g.findConnection(ids.Router(peer.ID))
+	if _, refusal := state.AuthenticateRouter(peer); refusal != nil || current == nil || current.incarnation == ids.Incarnation(hello.Incarnation) {
+		return nil //nolint:nilerr // Accept reports refusal.
 	}
-	return nil
-}
-
-// isAnswering waits for the router of conn, unless it is already silent.
-func (g *Gateway) isAnswering(conn *Connection) bool {
-	if g.readClock().Sub(conn.wire.LastReceived()) > routing.OverdueSilence {
-		return false
+	if isSilent := g.options.ReadClock().Sub(current.wire.LastReceived()) > routing.OverdueSilence; isSilent || len(queryConnections(g.ctx, current)) == 0 {
+		return nil
 	}
-	ctx, cancel := context.WithCancel(g.ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-conn.released:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	return len(g.queryConnections(ctx, []*Connection{conn})) > 0
-}
-
-// recordDuplicate returns the refusal of peer.
-func (g *Gateway) recordDuplicate(peer pki.Peer, hello *wirev1.Hello, source net.Addr, current *Connection) error {
 	err := apierror.New(apierror.Conflict, "router %q is a duplicate: another process with the same key is connected, with address %q; enroll each router separately",
 		peer.Name, current.address)
-	now := g.readClock()
+	now := g.options.ReadClock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	known, found := g.duplicates[current.id]
 	if !found || now.Sub(known.loggedAt) > duplicateRetention {
 		known.loggedAt = now
-		g.logger.Error("refused a duplicate router", "router", peer.Name, "address", hello.Address, "source", source.String(), "error", err)
+		g.options.Logger.Error("refused a duplicate router", "router", peer.Name, "address", hello.Address, "source", source.String(), "error", err)
 	}
 	g.duplicates[current.id] = duplicate{address: hello.Address, refusedAt: now, loggedAt: known.loggedAt}
 	return err
@@ -85,7 +63,7 @@ func (g *Gateway) findConnection(id ids.Router) *Connection {
 
 // listDuplicates returns the address of each duplicate that was recently refused.
 func (g *Gateway) listDuplicates() map[ids.Router]string {
-	addresses, now := map[ids.Router]string{}, g.readClock()
+	addresses, now := map[ids.Router]string{}, g.options.ReadClock()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for id, known := range g.duplicates {
@@ -100,7 +78,7 @@ func (g *Gateway) listDuplicates() map[ids.Router]string {
 func (g *Gateway) ListWarnings() (warnings []string) {
 	for id, address := range g.listDuplicates() {
 		warnings = append(warnings, fmt.Sprintf("router %q has a duplicate: a second process with the same key and address %q is refused; enroll it as a router of its own",
-			g.store.Current().Router(id).GetName(), address))
+			g.options.Store.Current().Router(id).GetName(), address))
 	}
 	slices.Sort(warnings)
 	return warnings

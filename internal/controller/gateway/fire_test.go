@@ -66,7 +66,7 @@ func (r *fireRouter) LastReceived() clock.Instant   { return cmp.Or(r.silentAt, 
 func (*fireRouter) QueueSize() int                  { return 0 }
 func (*fireRouter) CloseAfterFlush(time.Duration)   {}
 func (*fireRouter) Close()                          {}
-func (*fireRouter) Submit(request *Request)         { request.Run(nil) }
+func (*fireRouter) Submit(request *Request)         { request.Run(nil, nil) }
 func (*fireRouter) RunAtIndex(_ uint64, run func()) { run() }
 
 // fireNetwork runs the steps of one gateway on a simulated clock, with the topology of data-center-fire.yaml.

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -73,35 +74,22 @@ type Options struct {
 // CollectChanges, PushConfigs, PushBlocks, SweepCircuits) start no goroutine and never wait.
 // Start runs the steps, and ServeConn the connections, on goroutines.
 type Gateway struct {
-	name        string
-	id          ids.Controller
-	incarnation ids.Incarnation
-	store       *store.Store
-	witness     Witness
-	blocks      BlockRelay
-	observer    Observer
-	audit       func(AuditEvent)
-	logger      *slog.Logger
-	readClock   func() clock.Instant
-
-	authority *decision.Authority
-	network   *routing.Network
-	// scheduler is nil before Start.
-	scheduler    *schedule.Scheduler
-	httpsSources [httpsLaneCount]httpsSource
-	directory    directoryCache
-	changes      changeLog
-	// recordsCompleteAt holds the versions at which BuildRecordBatch last found no provisional terminator.
-	recordsCompleteAt atomic.Pointer[recordVersions]
-	waitingRequests   *semaphore.Weighted
-	beacon            atomic.Pointer[wirev1.Beacon]
+	*decision.Authority
+	options         Options
+	network         *routing.Network
+	scheduler       *schedule.Scheduler
+	httpsSources    [httpsLaneCount]source
+	directory       directoryCache
+	changes         changeLog
+	waitingRequests *semaphore.Weighted
+	beacon          atomic.Pointer[wirev1.Beacon]
 	// digests is as of the last tick.
 	digests atomic.Pointer[routing.Digests]
 	metrics metrics
 
-	// planMutex is a leaf. It serializes the builds of plan.
+	// planMutex is a leaf.
 	planMutex sync.Mutex
-	plan      atomic.Pointer[routing.Plan]
+	plan      *routing.Plan
 
 	// pushedPlan belongs to PushConfigs, collectedAccessVersion to CollectChanges, tickedAt to RunTick and sweep to SweepCircuits.
 	pushedPlan             *routing.Plan
@@ -117,11 +105,10 @@ type Gateway struct {
 	tasks  sync.WaitGroup
 
 	// Lock order: mutex, then ingress.mutex, then the locks of routing.Network.
-	mutex          sync.Mutex
-	connections    ordered.Map[*Connection, *Connection]
-	ingresses      ordered.Map[ids.Router, *ingress]
-	duplicates     map[ids.Router]duplicate
-	witnessQueries map[witnessQuery]chan<- witnessAnswer
+	mutex       sync.Mutex
+	connections ordered.Map[*Connection, *Connection]
+	ingresses   ordered.Map[ids.Router, *ingress]
+	duplicates  map[ids.Router]duplicate
 }
 
 // trigger wakes a background loop. Signals that arrive during a round share the next.
@@ -136,18 +123,11 @@ func (t trigger) signal() {
 
 // New returns a Gateway with no connections.
 func New(options Options) *Gateway {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	g := &Gateway{
-		id:          ids.Controller(options.Credentials.ID),
-		name:        options.Credentials.Name,
-		incarnation: options.Incarnation,
-		readClock:   options.ReadClock,
-		store:       options.Store,
-		witness:     options.Witness,
-		blocks:      options.Blocks,
-		observer:    options.Observer,
-		audit:       options.Audit,
-		logger:      options.Logger,
-		authority:   decision.New(options.Credentials, options.Store, options.Lease),
+		Authority: decision.New(options.Credentials, options.Store, options.Lease),
+		options:   options,
+		scheduler: schedule.New(fmt.Sprintf("controller %q", options.Credentials.Name), options.ReadClock),
 		network: routing.NewNetwork(routing.Options{
 			Controller:  ids.Controller(options.Credentials.ID),
 			ClusterID:   options.Credentials.ClusterID,
@@ -160,23 +140,19 @@ func New(options Options) *Gateway {
 		sweepTrigger:    make(trigger, 1),
 		statusTrigger:   make(trigger, 1),
 		duplicates:      map[ids.Router]duplicate{},
-		witnessQueries:  map[witnessQuery]chan<- witnessAnswer{},
-	}
-	if g.logger == nil {
-		g.logger = slog.Default()
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.sweep.state = g.authority.ReadState()
+	g.sweep.state = g.ReadState()
 	g.digests.Store(&routing.Digests{})
-	g.plan.Store(routing.NewPlan(g.store.Current()))
-	g.network.SetRouters(g.store)
+	g.network.SetRouters(g.options.Store)
 	return g
 }
 
 // Start runs the workers and the steps until Close.
 func (g *Gateway) Start() {
 	// One processor stays free to poll the network and to run consensus.
-	g.scheduler = schedule.New(fmt.Sprintf("controller %q", g.name), max(2, runtime.GOMAXPROCS(0)-1))
+	g.tasks.Go(func() { g.scheduler.Run(g.ctx, max(2, runtime.GOMAXPROCS(0)-1)) })
+	g.sweep.maxSweeperCount = runtime.GOMAXPROCS(0) / 2
 	g.tasks.Go(g.runStatusLoop)
 	g.tasks.Go(func() { g.runOnChange(g.configTrigger, maxConfigPause, g.PushConfigs) })
 	g.tasks.Go(g.runChangeLoop)
@@ -192,24 +168,15 @@ func (g *Gateway) Close() {
 	for _, conn := range g.listConnections() {
 		conn.wire.Close()
 	}
-	g.scheduler.Close()
 	g.tasks.Wait()
-}
-
-// SetCredentials replaces the issuer of certificates. The node key must not change.
-func (g *Gateway) SetCredentials(credentials *pki.Credentials) {
-	g.authority.SetCredentials(credentials)
 }
 
 // SetBlocks replaces the set of identities that are blocked without a commit.
 // New requests are denied when it returns, and live circuits close soon after.
 func (g *Gateway) SetBlocks(identities []ids.Identity) {
-	g.authority.SetBlocks(identities)
+	g.Authority.SetBlocks(identities)
 	g.sweepTrigger.signal()
 }
-
-// ReadState returns the input of one decision.
-func (g *Gateway) ReadState() decision.State { return g.authority.ReadState() }
 
 func (g *Gateway) listConnections() []*Connection {
 	g.mutex.Lock()
@@ -229,7 +196,7 @@ func (g *Gateway) listIngresses() []*ingress {
 func (g *Gateway) runOnChange(wake trigger, maxPause time.Duration, round func()) {
 	const minPause = 10 * time.Millisecond
 	for g.ctx.Err() == nil {
-		changed, startedAt := g.store.Changed(), time.Now()
+		changed, startedAt := g.options.Store.Changed(), time.Now()
 		round()
 		select {
 		case <-time.After(min(minPause+16*time.Since(startedAt), maxPause)):

@@ -27,10 +27,6 @@ const (
 	operationCount
 )
 
-var operationNames = [operationCount]string{
-	"login", "lookup", "dial", "bind", "renew", "keys", "path", "confirm", "routes", "tickets", "report", "revalidate", "blocks",
-}
-
 // LatencyBounds holds the inclusive upper bounds of OperationStats.Buckets.
 var LatencyBounds = latencyBounds[:]
 
@@ -84,7 +80,7 @@ type OperationStats struct {
 // Stats takes time proportional to the number of routers.
 func (g *Gateway) Stats() Stats {
 	stats := Stats{
-		CachedTokens:      g.authority.CachedTokenCount(),
+		CachedTokens:      g.CachedTokenCount(),
 		QueuedRequests:    g.scheduler.QueuedCount(),
 		OpenedCircuits:    g.metrics.openedCircuits.Load(),
 		DelegatedCircuits: g.metrics.delegatedCircuits.Load(),
@@ -107,7 +103,7 @@ func (g *Gateway) Stats() Stats {
 
 func (m *metrics) readOperation(kind operation) OperationStats {
 	counters := &m.operations[kind]
-	stats := OperationStats{Name: operationNames[kind], Outcomes: map[apierror.Code]uint64{0: 0}, Sum: time.Duration(counters.sum.Load())}
+	stats := OperationStats{Name: handlings[kind].name, Outcomes: map[apierror.Code]uint64{0: 0}, Sum: time.Duration(counters.sum.Load())}
 	for index := range counters.buckets {
 		stats.Buckets = append(stats.Buckets, counters.buckets[index].Load())
 	}

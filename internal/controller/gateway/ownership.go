@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
@@ -22,10 +20,6 @@ const (
 	maxSweepPause = 500 * time.Millisecond
 	// revokeInterval is how often a revocation is repeated until its circuit has ended.
 	revokeInterval = time.Second
-	// filteredRecordsPerSweeper is what one processor scans in about a third of a second, if a scope skips most records.
-	filteredRecordsPerSweeper = 16_000_000
-	// checkedRecordsPerSweeper replaces it for a sweep that checks every record.
-	checkedRecordsPerSweeper = 50_000
 )
 
 // ingress holds what outlives one control connection of a router.
@@ -46,7 +40,7 @@ func (c *Connection) applyCircuitReport(report *wirev1.CircuitReport) (*wirev1.C
 	g, router := c.gateway, c.ingress
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	if err := cmp.Or(checkBatchLength("circuits", len(report.Circuits)+len(report.Ended), maxCircuitCount), state.CheckLease(lease.Maintain)); err != nil {
 		return nil, err
 	}
@@ -63,8 +57,8 @@ func (c *Connection) applyCircuitReport(report *wirev1.CircuitReport) (*wirev1.C
 		g.metrics.delegatedCircuits.Add(uint64(outcome.DelegatedCount))
 		g.emitAudit(AuditEvent{Kind: AuditTakeover, Router: c.peer.Name, Count: outcome.DelegatedCount, Index: state.Snapshot.Index()})
 	}
-	if g.observer != nil {
-		g.observer.ObserveCircuits(c.id, router.table.Incarnation(), report)
+	if g.options.Observer != nil {
+		g.options.Observer.ObserveCircuits(c.id, router.table.Incarnation(), report)
 	}
 	reply := &wirev1.CircuitReply{IsDigestWrong: outcome.IsDigestWrong}
 	if denied := outcome.Denied; denied.Len() > 0 {
@@ -87,54 +81,43 @@ func (c *Connection) observeEpoch(epoch ids.Epoch) {
 
 // sweepProgress describes the last sweep.
 type sweepProgress struct {
-	state       decision.State
-	scope       decision.Scope
-	startedAt   clock.Instant
-	recordCount atomic.Int64
+	state     decision.State
+	startedAt clock.Instant
+	// maxSweeperCount is the number of goroutines for a sweep that checks every record. It is 0 before Start.
+	maxSweeperCount int
 }
 
 // SweepCircuits revokes the circuits that the changes since its last call no longer allow. Calls must not overlap.
 func (g *Gateway) SweepCircuits() {
-	scope, current, last := &g.sweep.scope, g.authority.ReadState(), &g.sweep
-	if !scope.IsEmpty() {
-		*scope = decision.Scope{}
-	}
-	scope.AddChanges(&last.state, &current)
+	current, last := g.ReadState(), &g.sweep
+	scope := decision.NewScope(&last.state, &current)
 	last.state = current
-	if scope.IsEmpty() && g.readClock().Sub(last.startedAt) < revokeInterval {
+	if scope.IsEmpty() && g.options.ReadClock().Sub(last.startedAt) < revokeInterval {
 		return
 	}
-	last.startedAt = g.readClock()
-	// A burst on many processors shows in the dials' p99, so a sweep takes only as many as it needs.
-	recordsPerSweeper := int64(filteredRecordsPerSweeper)
-	if scope.IsAll() {
-		recordsPerSweeper = checkedRecordsPerSweeper
-	}
-	sweeperCount := min(max(1, runtime.GOMAXPROCS(0)/2), 1+int(last.recordCount.Swap(0)/recordsPerSweeper))
+	last.startedAt = g.options.ReadClock()
 	sweepIngresses := func(part []*ingress) {
 		for _, router := range part {
-			last.recordCount.Add(int64(g.sweepIngress(router, scope)))
+			g.sweepIngress(router, scope)
 		}
 	}
+	// A burst on many processors shows in the dials' p99. One scans 50 million records a second if scope skips most.
 	ingresses := g.listIngresses()
-	if sweeperCount == 1 {
+	if !scope.IsAll || last.maxSweeperCount <= 1 {
 		sweepIngresses(ingresses)
 		return
 	}
 	var sweepers sync.WaitGroup
-	for part := range slices.Chunk(ingresses, 1+len(ingresses)/sweeperCount) {
+	for part := range slices.Chunk(ingresses, 1+len(ingresses)/last.maxSweeperCount) {
 		sweepers.Go(func() { sweepIngresses(part) })
 	}
 	sweepers.Wait()
 }
 
-func (g *Gateway) sweepIngress(router *ingress, scope *decision.Scope) (recordCount int) {
+func (g *Gateway) sweepIngress(router *ingress, scope *decision.Scope) {
 	router.mutex.Lock()
 	defer router.mutex.Unlock()
-	if router.table.Len() == 0 {
-		return 0
-	}
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	index := state.Snapshot.Index()
 	denied, newCount := router.table.Sweep(scope, &state)
 	if newCount > 0 {
@@ -147,7 +130,6 @@ func (g *Gateway) sweepIngress(router *ingress, scope *decision.Scope) (recordCo
 		revoke.ResumableSequences, denied.Detached = splitBatch(denied.Detached)
 		router.conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Revoke{Revoke: revoke}})
 	}
-	return router.table.Len()
 }
 
 func splitBatch(sequences []uint64) (batch, remaining []uint64) {

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -12,9 +10,6 @@ import (
 // maxRecordsPerHost bounds the terminator records of one host and one service, so that a host
 // which invents instance names cannot grow the configuration. Its other terminators stay provisional.
 const maxRecordsPerHost = 64
-
-// recordVersions identifies the announced terminators and the committed records.
-type recordVersions struct{ terminators, records uint64 }
 
 type recordOwner struct {
 	service ids.Service
@@ -31,16 +26,9 @@ type recordSpace struct {
 // BuildRecordBatch returns a transaction that commits up to limit provisional terminators. At the
 // limit for one host, a record takes the slot of one that is withdrawn.
 func (g *Gateway) BuildRecordBatch(limit int) *apiv1.Transaction {
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	transaction := &apiv1.Transaction{}
-	versions := recordVersions{g.network.TerminatorVersion(), state.Snapshot.Version(apiv1.Kind_KIND_TERMINATOR_RECORD)}
-	if complete := g.recordsCompleteAt.Load(); complete != nil && *complete == versions {
-		return transaction
-	}
 	terminators := g.network.ListTerminators(&state, 0)
-	if !slices.ContainsFunc(terminators, func(status routing.TerminatorStatus) bool { return status.Provisional && status.Online }) {
-		g.recordsCompleteAt.Store(&versions)
-	}
 	spaces := map[recordOwner]*recordSpace{}
 	for _, status := range terminators {
 		if isRecordable(status) {

@@ -23,7 +23,7 @@ const (
 
 // Executor decides when and where the requests of a connection run.
 type Executor interface {
-	// Submit calls request.Run or request.Refuse, now or later.
+	// Submit calls request.Run, now or later.
 	Submit(request *Request)
 	// RunAtIndex calls run when the store reaches index, or after at most decision.IndexWaitTimeout.
 	RunAtIndex(index uint64, run func())
@@ -51,8 +51,10 @@ type Request struct {
 
 // handling says how the scheduler treats an operation.
 type handling struct {
+	// name is used in metrics and audit events.
+	name  string
 	class schedule.Class
-	// isRequired marks a router's own batch. It is never shed, because the router limits how many are unanswered.
+	// isRequired marks a router's own batch. It never expires, because the router limits how many are unanswered.
 	isRequired bool
 	// isCheap marks an operation that costs less than its handoff to a worker.
 	isCheap bool
@@ -60,19 +62,19 @@ type handling struct {
 }
 
 var handlings = [operationCount]handling{
-	operationLogin:      {class: schedule.Login, budget: loginBudget},
-	operationLookup:     {class: schedule.Lookup, budget: lookupBudget, isCheap: true},
-	operationDial:       {class: schedule.Dial, budget: dialBudget, isCheap: true},
-	operationBind:       {class: schedule.Login, budget: bindBudget},
-	operationRenew:      {class: schedule.Background, budget: loginBudget},
-	operationKeys:       {class: schedule.Login},
-	operationPath:       {class: schedule.Dial, budget: dialBudget},
-	operationConfirm:    {class: schedule.Login, isRequired: true},
-	operationRoutes:     {class: schedule.Reroute, isRequired: true},
-	operationTickets:    {class: schedule.Background, isRequired: true},
-	operationReport:     {class: schedule.Background, isRequired: true, isCheap: true},
-	operationRevalidate: {class: schedule.Background, isRequired: true, isCheap: true},
-	operationBlocks:     {class: schedule.Reroute, isRequired: true},
+	operationLogin:      {name: "login", class: schedule.Login, budget: loginBudget},
+	operationLookup:     {name: "lookup", class: schedule.Lookup, budget: lookupBudget, isCheap: true},
+	operationDial:       {name: "dial", class: schedule.Dial, budget: dialBudget, isCheap: true},
+	operationBind:       {name: "bind", class: schedule.Login, budget: bindBudget},
+	operationRenew:      {name: "renew", class: schedule.Background, budget: loginBudget},
+	operationKeys:       {name: "keys", class: schedule.Login},
+	operationPath:       {name: "path", class: schedule.Dial, budget: dialBudget},
+	operationConfirm:    {name: "confirm", class: schedule.Login, isRequired: true},
+	operationRoutes:     {name: "routes", class: schedule.Reroute, isRequired: true},
+	operationTickets:    {name: "tickets", class: schedule.Background, isRequired: true},
+	operationReport:     {name: "report", class: schedule.Background, isRequired: true, isCheap: true},
+	operationRevalidate: {name: "revalidate", class: schedule.Background, isRequired: true, isCheap: true},
+	operationBlocks:     {name: "blocks", class: schedule.Reroute, isRequired: true},
 }
 
 // describe sets the fields that depend on the message's type. It returns false for an unknown type.
@@ -136,7 +138,7 @@ func (r *Request) submit(size int) {
 	}
 	if rule.budget != noBudget {
 		if err := c.budgets.admit(r.device.GetIdentityId(), rule.budget, r.arrivedAt); err != nil {
-			r.Refuse(r.batch, err)
+			r.finish(nil, nil, err)
 			return
 		}
 	}
@@ -144,25 +146,22 @@ func (r *Request) submit(size int) {
 	c.executor.Submit(r)
 }
 
-// Refuse implements schedule.Task.
-func (r *Request) Refuse(batch *transport.Batch, err error) {
-	r.batch = batch
-	r.finish(nil, nil, err)
-}
-
-// Run implements schedule.Task. A controller that is behind may allow a request, but it repeats
+// Run is as in schedule.Task. A controller that is behind may allow a request, but it repeats
 // a denial once it has caught up, or answers STALE_REPLICA.
-func (r *Request) Run(batch *transport.Batch) {
-	r.batch = batch
+func (r *Request) Run(batch *transport.Batch, refusal error) {
+	if r.batch = batch; refusal != nil {
+		r.finish(nil, nil, refusal)
+		return
+	}
 	if r.undecoded != nil && !r.decodeReport() {
 		return
 	}
 	g := r.conn.gateway
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	reply, err := r.decide(&state)
 	floor := g.computeIndexFloor(err, r.minIndex, r.token)
 	if len(reply.GetRevalidate().GetDenied()) > 0 {
-		_, floor = g.witness.ReadProgress()
+		_, floor = g.options.Witness.ReadProgress()
 	}
 	if state.Snapshot.Index() >= floor {
 		r.finish(&state, reply, err)
@@ -173,7 +172,7 @@ func (r *Request) Run(batch *transport.Batch) {
 }
 
 func (r *Request) finishAtIndex(floor uint64) {
-	state := r.conn.gateway.authority.ReadState()
+	state := r.conn.gateway.ReadState()
 	err := decision.CheckIndex(state.Snapshot, floor)
 	var reply *wirev1.ControllerMessage
 	// An egress judges a verdict by its index, and needs one even from a controller that stays behind.
@@ -192,7 +191,7 @@ func (g *Gateway) computeIndexFloor(err error, minIndex uint64, sessionToken str
 	default:
 		return 0
 	}
-	_, commitIndex := g.witness.ReadProgress()
+	_, commitIndex := g.options.Witness.ReadProgress()
 	floor := max(minIndex, commitIndex)
 	if sessionToken != "" {
 		// A forged index only delays its bearer's own denial.
@@ -218,7 +217,7 @@ func (r *Request) finish(state *decision.State, reply *wirev1.ControllerMessage,
 	if err != nil {
 		r.sendError(err)
 	}
-	c.gateway.metrics.observe(r.operation, err, c.gateway.readClock().Sub(r.arrivedAt))
+	c.gateway.metrics.observe(r.operation, err, c.gateway.options.ReadClock().Sub(r.arrivedAt))
 }
 
 // sendReply refuses a large reply while the connection has a backlog, because a full queue would close it.
@@ -238,7 +237,7 @@ func (r *Request) sendReply(reply *wirev1.ControllerMessage) error {
 	case r.operation != operationReport && c.wire.QueueSize() > maxReplyBacklog:
 		return schedule.NewOverloadError("the send queue to router %q exceeds limit=%d bytes", c.peer.Name, maxReplyBacklog)
 	case identity != 0:
-		c.budgets.chargeReply(identity, size, c.gateway.readClock())
+		c.budgets.chargeReply(identity, size, c.gateway.options.ReadClock())
 	}
 	_ = c.wire.SendMessage(r.batch, protocol.Flow{Ingress: c.id, Identity: ids.Identity(identity)}, 0, reply)
 	return nil

@@ -23,7 +23,7 @@ func (g *Gateway) ServeConn(secured *tls.Conn) {
 	} else {
 		err = g.serveRouter(wire, peer)
 	}
-	g.logger.Debug("control connection ended", "router", peer.Name, "error", err)
+	g.options.Logger.Debug("control connection ended", "router", peer.Name, "error", err)
 	if errors.Is(err, transport.ErrFrameTooLarge) {
 		err = apierror.New(apierror.InvalidArgument, "%v", err)
 	}
@@ -76,23 +76,14 @@ func readHello(wire *transport.Conn) (*wirev1.Hello, error) {
 // workerPool is the Executor of a started Gateway.
 type workerPool struct{ *Gateway }
 
-// Submit runs on the reader's goroutine, which a full lane of required requests blocks.
+// Submit runs on the reader's goroutine.
 func (p workerPool) Submit(r *Request) {
-	rule, scheduler := r.handling, p.scheduler
-	lane := &r.conn.lanes[rule.class]
-	if r.operation == operationReport {
-		lane = &r.conn.reportLane
-	}
-	if rule.isCheap && r.size <= maxInlineSize && scheduler.AdmitInline(lane, r.arrivedAt) {
-		r.Run(r.batch)
+	if r.handling.isCheap && r.size <= maxInlineSize && p.scheduler.AdmitInline(&r.conn.lanes, r.handling.class, r.arrivedAt) {
+		r.Run(r.batch, nil)
 		return
 	}
-	if rule.isRequired {
-		r.batch.Flush()
-		scheduler.WaitForRoom(lane)
-	}
-	scheduler.Submit(lane, schedule.Request{
-		Task: r, Class: rule.class, Required: rule.isRequired, Source: uint64(r.conn.id), Identity: r.device.GetIdentityId(), Size: r.size, ArrivedAt: r.arrivedAt,
+	p.scheduler.Submit(&r.conn.lanes, schedule.Task{
+		Run: r.Run, Class: r.handling.class, IsRequired: r.handling.isRequired, Identity: r.device.GetIdentityId(), Size: r.size, ArrivedAt: r.arrivedAt,
 	})
 }
 
@@ -105,7 +96,7 @@ func (p workerPool) RunAtIndex(index uint64, run func()) {
 	go func() {
 		defer p.waitingRequests.Release(1)
 		// run checks the index itself.
-		_, _ = p.authority.WaitForIndex(p.ctx, index)
+		_, _ = p.WaitForIndex(p.ctx, index)
 		run()
 	}()
 }

@@ -6,8 +6,10 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
 	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
+	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
+	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
@@ -36,7 +38,7 @@ func (g *Gateway) runStatusLoop() {
 			g.RunTick(dueAt)
 		}
 		// The number of enrolled routers seldom changes, so a router keeps its slot.
-		slots := make([][]*Connection, min(1+g.plan.Load().RouterCount()/minSlotSize, maxSlotCount))
+		slots := make([][]*Connection, min(1+g.options.Store.Current().Count(apiv1.Kind_KIND_ROUTER)/minSlotSize, maxSlotCount))
 		for _, conn := range connections {
 			slot := int(conn.peer.ID) % len(slots)
 			slots[slot] = append(slots[slot], conn)
@@ -73,13 +75,13 @@ func (g *Gateway) waitUntil(dueAt clock.Instant, wake trigger) bool {
 
 // RefreshBeacon signs the cluster time that the next statuses carry.
 func (g *Gateway) RefreshBeacon() {
-	state := g.authority.ReadState()
-	g.beacon.Store(g.authority.SignBeacon(&state))
+	state := g.ReadState()
+	g.beacon.Store(g.SignBeacon(&state))
 }
 
 // RunTick does what is due once in a protocol.StatusInterval, however early the statuses are. Calls must not overlap.
 func (g *Gateway) RunTick(now clock.Instant) {
-	if g.authority.ReadState().Status.Ready && g.configStale.Load() {
+	if g.ReadState().Status.Ready && g.configStale.Load() {
 		g.configTrigger.signal()
 	}
 	g.digests.Store(g.network.ComputeDigests())
@@ -94,14 +96,14 @@ func (g *Gateway) RunTick(now clock.Instant) {
 func (g *Gateway) SendStatuses(connections []*Connection) {
 	g.sendStatus(connections)
 	// A state from before the connections were listed might lack a router.
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	for _, conn := range connections {
 		conn.checkAuthentication(&state)
 	}
 }
 
 func (g *Gateway) sendStatus(connections []*Connection) {
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	status := g.buildStatus(&state)
 	message := &wirev1.ControllerMessage{Load: g.scheduler.Load(), Body: &wirev1.ControllerMessage_Status{Status: status}}
 	var batch transport.Batch
@@ -115,18 +117,18 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 }
 
 func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
-	isLeader, _ := g.witness.ReadProgress()
+	isLeader, _ := g.options.Witness.ReadProgress()
 	status := &wirev1.Status{
-		Incarnation:     uint64(g.incarnation),
+		Incarnation:     uint64(g.options.Incarnation),
 		Ready:           state.Status.Ready,
 		Index:           state.Snapshot.Index(),
 		AgeMs:           state.AgeMs(),
 		CanLogin:        state.CheckLease(lease.Login) == nil,
 		CanDial:         state.CheckLease(lease.Dial) == nil,
 		Beacon:          g.beacon.Load(),
-		DiskCounter:     g.witness.DiskCounter(),
-		ClusterEpoch:    g.witness.ClusterEpoch(),
-		Region:          state.Snapshot.Controller(g.id).GetRegion(),
+		DiskCounter:     g.options.Witness.DiskCounter(),
+		ClusterEpoch:    g.options.Witness.ClusterEpoch(),
+		Region:          state.Snapshot.Controller(ids.Controller(g.options.Credentials.ID)).GetRegion(),
 		IsLeader:        isLeader && state.Status.Quorum,
 		ViewIndex:       state.Snapshot.ViewVersion(),
 		DirectoryDigest: g.computeDirectoryDigest(state.Snapshot),

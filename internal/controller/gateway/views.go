@@ -22,12 +22,12 @@ func (g *Gateway) ListRouters() []routing.RouterStatus {
 
 // ListLinks returns the planned links and the reported ones.
 func (g *Gateway) ListLinks() []routing.LinkStatus {
-	return g.network.ListLinks(g.readPlan(g.store.Current()))
+	return g.network.ListLinks(g.readPlan(g.options.Store.Current()))
 }
 
 // ListTerminators returns the announced terminators in no particular order.
 func (g *Gateway) ListTerminators() []routing.TerminatorStatus {
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	return g.network.ListTerminators(&state, 0)
 }
 
@@ -53,11 +53,11 @@ func (g *Gateway) Circuits() iter.Seq[circuit.Info] {
 
 // FindPath returns the best route of a dial through ingress, or NO_TERMINATOR or NO_PATH. It checks neither the dial policy nor the lease.
 func (g *Gateway) FindPath(ingress ids.Router, service ids.Service) (path []ids.Router, err error) {
-	state := g.authority.ReadState()
+	state := g.ReadState()
 	if state.Snapshot.Service(service) == nil {
 		return nil, apierror.New(apierror.NoTerminator, "service_id=%d does not exist", service)
 	}
-	batch := g.network.NewTicketBatch(&state, g.authority, ingress)
+	batch := g.network.NewTicketBatch(&state, g.Authority, ingress)
 	offer, err := batch.BuildOffer(service, 0)
 	if err != nil {
 		return nil, err

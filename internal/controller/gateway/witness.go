@@ -2,8 +2,7 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,65 +15,44 @@ const (
 	witnessQueryTimeout = 500 * time.Millisecond
 )
 
-// witnessQuery is pending until its first reply, so that one router cannot answer for the others.
-type witnessQuery struct {
-	conn  *Connection
-	nonce uint64
-}
-
-type witnessAnswer struct {
-	router ids.Router
-	report *wirev1.WitnessReport
-}
-
 // QueryWitnesses asks enrolled routers for a report, and returns those that
 // arrive within witnessQueryTimeout. Their signatures are unverified.
 func (g *Gateway) QueryWitnesses(ctx context.Context) map[ids.Router]*wirev1.WitnessReport {
 	witnesses := slices.DeleteFunc(g.listConnections(), func(conn *Connection) bool { return conn.ingress == nil })
-	return g.queryConnections(ctx, witnesses[:min(len(witnesses), maxWitnessCount)])
+	return queryConnections(ctx, witnesses[:min(len(witnesses), maxWitnessCount)]...)
 }
 
-func (g *Gateway) queryConnections(ctx context.Context, witnesses []*Connection) map[ids.Router]*wirev1.WitnessReport {
-	var random [8]byte
-	rand.Read(random[:])
-	nonce := binary.BigEndian.Uint64(random[:])
-	answers := make(chan witnessAnswer, len(witnesses))
-	g.mutex.Lock()
-	for _, conn := range witnesses {
-		g.witnessQueries[witnessQuery{conn, nonce}] = answers
-	}
-	g.mutex.Unlock()
-	defer func() {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		for _, conn := range witnesses {
-			delete(g.witnessQueries, witnessQuery{conn, nonce})
-		}
-	}()
-
+func queryConnections(ctx context.Context, witnesses ...*Connection) map[ids.Router]*wirev1.WitnessReport {
 	ctx, cancel := context.WithTimeout(ctx, witnessQueryTimeout)
 	defer cancel()
-	for _, conn := range witnesses {
+	nonce, answers := rand.Uint64(), make([]chan *wirev1.WitnessReport, len(witnesses))
+	for index, conn := range witnesses {
+		answers[index] = make(chan *wirev1.WitnessReport, 1)
+		conn.pushMutex.Lock()
+		conn.witnessAnswers[nonce] = answers[index]
+		conn.pushMutex.Unlock()
 		conn.send(&wirev1.ControllerMessage{Body: &wirev1.ControllerMessage_Witness{Witness: &wirev1.WitnessRequest{Nonce: nonce}}})
+		context.AfterFunc(ctx, func() { conn.endWitnessQuery(nonce, nil) })
 	}
-	reports := make(map[ids.Router]*wirev1.WitnessReport)
-	for range witnesses {
+	reports := map[ids.Router]*wirev1.WitnessReport{}
+	for index, conn := range witnesses {
 		select {
-		case answer := <-answers:
-			reports[answer.router] = answer.report
-		case <-ctx.Done():
+		case report := <-answers[index]:
+			if report != nil {
+				reports[conn.id] = report
+			}
+		case <-conn.released:
 		}
 	}
 	return reports
 }
 
-func (g *Gateway) deliverWitnessReport(conn *Connection, report *wirev1.WitnessReport) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	query := witnessQuery{conn, report.GetNonce()}
-	if answers := g.witnessQueries[query]; answers != nil {
-		delete(g.witnessQueries, query)
-		// The channel has room for one answer from each witness.
-		answers <- witnessAnswer{conn.id, report}
+// endWitnessQuery delivers the first answer to a query. report is nil after a timeout.
+func (c *Connection) endWitnessQuery(nonce uint64, report *wirev1.WitnessReport) {
+	c.pushMutex.Lock()
+	defer c.pushMutex.Unlock()
+	if answer := c.witnessAnswers[nonce]; answer != nil {
+		delete(c.witnessAnswers, nonce)
+		answer <- report
 	}
 }

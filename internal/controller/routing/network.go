@@ -103,8 +103,8 @@ type Network struct {
 	// graph is nil from a change of the core until the next readGraph.
 	graph    atomic.Pointer[graph]
 	services atomic.Pointer[persistent.Vector[*serviceState]]
-	// presenceVersion counts the changes to any router's address or liveness, and terminatorVersion those to any terminator.
-	presenceVersion, terminatorVersion atomic.Uint64
+	// presenceVersion counts the changes to any router's address or liveness.
+	presenceVersion atomic.Uint64
 	// watchedRouters holds the routers whose failure field has a deadline ahead.
 	watchedRouters map[ids.Router]*routerState
 	// watchedServices holds the services that have changed, have no listener, or have one that a later state may allow.
@@ -133,9 +133,6 @@ func NewNetwork(options Options) *Network {
 
 // PresenceVersion changes with the address or the liveness of any router.
 func (n *Network) PresenceVersion() uint64 { return n.presenceVersion.Load() }
-
-// TerminatorVersion changes with any terminator, and with the liveness of its router.
-func (n *Network) TerminatorVersion() uint64 { return n.terminatorVersion.Load() }
 
 // Reported receives a signal when CollectChanges may have something new.
 func (n *Network) Reported() <-chan struct{} { return n.reported }

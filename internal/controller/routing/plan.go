@@ -149,9 +149,6 @@ func (p *Plan) Index() uint64 { return p.index }
 // ClusterEpoch returns the number of the cluster epoch of the plan's snapshot.
 func (p *Plan) ClusterEpoch() uint64 { return p.index >> clusterEpochShift }
 
-// RouterCount returns the number of enrolled routers.
-func (p *Plan) RouterCount() int { return len(p.routers) }
-
 // BuildRouterConfig returns the configuration of id without index and roots,
 // or nil if the plan lacks that router.
 func (n *Network) BuildRouterConfig(plan *Plan, id ids.Router) *wirev1.RouterConfig {

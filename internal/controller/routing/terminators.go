@@ -87,7 +87,6 @@ func (n *Network) invalidateService(service *serviceState) {
 	service.changedAt = now
 	service.selection.Store(nil)
 	n.watchedServices[service.id] = service
-	n.terminatorVersion.Add(1)
 	if n.IsWarmingUp() && !n.isQuiet {
 		n.notices.services[service.id] = struct{}{}
 	}

@@ -126,9 +126,9 @@ func (w *controlWire) CloseAfterFlush(time.Duration) { w.Close() }
 
 func (w *controlWire) Submit(request *gateway.Request) {
 	if delay := w.owner.controller.backgroundDelay; delay > 0 && request.Class() == schedule.Background {
-		w.owner.runAfter(delay, func(clock.Instant) { request.Run(nil) })
+		w.owner.runAfter(delay, func(clock.Instant) { request.Run(nil, nil) })
 	} else {
-		request.Run(nil)
+		request.Run(nil, nil)
 	}
 }
 

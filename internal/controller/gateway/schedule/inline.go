@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"context"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -20,27 +21,18 @@ const (
 	maxPollDelay      = 50 * time.Millisecond
 )
 
-// laneUsage counts a lane's cheap tasks in one inlinePeriod.
-type laneUsage struct {
-	periodEnd   clock.Instant
-	inlineCount int32
-}
-
-func (u *laneUsage) refresh(now clock.Instant) *laneUsage {
-	if now >= u.periodEnd {
-		*u = laneUsage{periodEnd: now.Add(inlinePeriod)}
-	}
-	return u
-}
-
-// AdmitInline reports whether the submitter may run a cheap task of lane itself, because the lane
-// is idle and within its budget. It takes no lock. Calls for one lane must not overlap.
-func (s *Scheduler) AdmitInline(lane *Lane, arrivedAt clock.Instant) bool {
-	if lane.unfinishedCount.Load() > 0 || lane.usage.refresh(arrivedAt).inlineCount >= s.inlineBudget.Load() {
+// AdmitInline reports whether the submitter may run a cheap task itself, because its lane
+// is idle and within its budget. It takes no lock. Calls for one source must not overlap.
+func (s *Scheduler) AdmitInline(source *Source, class Class, arrivedAt clock.Instant) bool {
+	own := &source.lanes[class]
+	if own.isScheduled.Load() {
 		return false
 	}
-	lane.usage.inlineCount++
-	return true
+	if arrivedAt >= own.periodEnd {
+		own.inlineCount, own.periodEnd = 0, arrivedAt.Add(inlinePeriod)
+	}
+	own.inlineCount++
+	return own.inlineCount <= s.inlineBudget.Load()
 }
 
 // adjustInlineBudget ignores a single long delay, which a collection or a sweep causes too.
@@ -53,11 +45,11 @@ func (s *Scheduler) adjustInlineBudget(latestDelay time.Duration) {
 	}
 }
 
-// probeInput adjusts the inline budget until the Scheduler closes.
-func (s *Scheduler) probeInput() {
+// probeInput adjusts the inline budget until ctx ends.
+func (s *Scheduler) probeInput(ctx context.Context) {
 	for interval := probeInterval; ; {
 		select {
-		case <-s.done:
+		case <-ctx.Done():
 			return
 		case <-time.After(interval):
 		}

@@ -8,8 +8,10 @@
 package schedule
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,13 +35,12 @@ const (
 	Login
 	Lookup
 	Background
-	// ClassCount exceeds every Class.
-	ClassCount
+	classCount
 )
 
 // classes gives each class its weight and the tasks in one turn of a lane.
 // Cheap tasks run in batches, whose replies share one write.
-var classes = [ClassCount]struct{ weight, turnLength int }{
+var classes = [classCount]struct{ weight, turnLength int }{
 	Reroute:    {4, 1},
 	Dial:       {4, maxTurnLength},
 	Login:      {3, 2},
@@ -56,53 +57,44 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 250 * time.Millisecond
 
-	// maxLaneSize bounds the memory of a lane's required tasks, and that of its others. Each counts as its size plus requestOverhead.
-	maxLaneSize     = 8 << 20
-	requestOverhead = 2 << 10
+	// maxLaneSize bounds the memory of a lane's tasks, and half of it that of one identity. That exceeds
+	// what a router leaves unanswered. Each task counts as its size plus taskOverhead.
+	maxLaneSize  = 16 << 20
+	taskOverhead = 2 << 10
 )
 
-// Task is one request. Exactly one of its methods is called, unless the Scheduler closes first.
-// The caller flushes batch, which may be nil, so that the replies of one turn share a write.
-type Task interface {
-	Run(batch *transport.Batch)
-	// Refuse reports an OVERLOADED error.
-	Refuse(batch *transport.Batch, err error)
-}
-
-// Request is a Task and what scheduling it depends on.
-type Request struct {
-	Task  Task
+// Task is one request, and what scheduling it depends on.
+type Task struct {
+	// Run is called once, unless the Scheduler closes first. It must only report refusal, if that is not nil.
+	// The caller flushes batch, which may be nil, so that the replies of one turn share a write.
+	Run   func(batch *transport.Batch, refusal error)
 	Class Class
-	// Required tasks are never shed. Their source must call WaitForRoom instead.
-	Required bool
-	// Source is the router, and Identity the device.
-	Source   uint64
-	Identity uint32
+	// IsRequired exempts the task from the timeout.
+	IsRequired bool
+	Identity   uint32
 	// Size is the memory that the task holds, in bytes.
 	Size      int
 	ArrivedAt clock.Instant
 }
 
-// Lane is one source's queue in one class. Its zero value runs tasks in parallel.
-type Lane struct {
-	// Ordered makes each task finish before the next starts. Those of one identity start in order.
-	Ordered bool
+// Source holds the queues of one router. The zero value is ready to use.
+type Source struct {
+	ID    uint64
+	lanes [classCount]lane
+}
 
-	// unfinishedCount counts the tasks that are queued or on a worker.
-	unfinishedCount atomic.Int32
-	// usage belongs to the submitter of cheap tasks.
-	usage laneUsage
-
-	// The other fields are guarded by Scheduler.mutex.
-	requests     fairqueue.Queue[uint32, Request]
-	class        Class
-	requiredSize int
-	// scheduled means that the lane is in a class's queue or, if Ordered, on a worker.
-	scheduled bool
+// lane is one source's queue in one class. Its tasks run one at a time, and those of one identity in order.
+type lane struct {
+	// isScheduled means that the lane is in its class's queue or on a worker. It is written under Scheduler.mutex, which guards tasks.
+	isScheduled atomic.Bool
+	tasks       fairqueue.Queue[uint32, Task]
+	// inlineCount counts the tasks of AdmitInline in the inlinePeriod until periodEnd.
+	inlineCount int32
+	periodEnd   clock.Instant
 }
 
 type classState struct {
-	lanes fifo.Queue[*Lane]
+	lanes fifo.Queue[*lane]
 	// virtualTime is the worker time that the class has used, divided by its weight.
 	virtualTime time.Duration
 	queuedCount int
@@ -112,57 +104,51 @@ type classState struct {
 
 // Scheduler is safe for concurrent use.
 type Scheduler struct {
-	workers      sync.WaitGroup
 	readClock    func() clock.Instant
-	done         chan struct{}
 	inlineBudget atomic.Int32
 	_            [64]byte // Keeps inlineBudget out of the cache line of mutex.
 	// previousPollDelay belongs to probeInput.
 	previousPollDelay time.Duration
 
-	// mutex is a leaf: no Task method runs under it.
+	// mutex is a leaf: no task runs under it.
 	mutex         sync.Mutex
 	laneScheduled sync.Cond
-	laneDrained   sync.Cond
-	classes       [ClassCount]classState
+	classes       [classCount]classState
 	virtualTime   time.Duration
 	// idleBulkCount is how many more workers may run bulk classes.
 	idleBulkCount int
-	closed        bool
+	isClosed      bool
 	// level spaces the logins of each router, which are most of the public-key work. load is its last value.
 	level overload.Level
 	load  atomic.Pointer[wirev1.Load]
 }
 
-// New starts workerCount workers. node names the controller in refusals.
-func New(node string, workerCount int) *Scheduler {
-	s := newScheduler(clock.ReadProcessClock)
+// New returns a Scheduler with no workers. node names the controller in refusals.
+func New(node string, readClock func() clock.Instant) *Scheduler {
+	s := &Scheduler{readClock: readClock, idleBulkCount: 1, level: overload.Level{Node: node}}
+	s.laneScheduled.L = &s.mutex
+	return s
+}
+
+// Run serves tasks on workerCount workers until ctx ends. It then drops the queued tasks, and waits for the running ones.
+func (s *Scheduler) Run(ctx context.Context, workerCount int) {
 	s.idleBulkCount = (workerCount + 1) / 2
-	s.level.Node = node
-	s.workers.Go(s.probeInput)
+	var workers sync.WaitGroup
 	for range workerCount {
-		s.workers.Go(s.runWorker)
+		workers.Go(func() {
+			// A worker never yields between turns. It would queue behind the readers of
+			// every busy connection, and requests would time out while processors read more.
+			for current := new(turn); s.startTurn(current); {
+				s.runTurn(current)
+			}
+		})
 	}
-	return s
-}
-
-func newScheduler(readClock func() clock.Instant) *Scheduler {
-	s := &Scheduler{readClock: readClock, idleBulkCount: 1, done: make(chan struct{})}
-	s.laneScheduled.L, s.laneDrained.L = &s.mutex, &s.mutex
-	return s
-}
-
-// Close drops the queued tasks and waits for the running ones.
-func (s *Scheduler) Close() {
+	s.probeInput(ctx)
 	s.mutex.Lock()
-	if !s.closed {
-		close(s.done)
-	}
-	s.closed = true
-	s.laneScheduled.Broadcast()
-	s.laneDrained.Broadcast()
+	s.isClosed = true
 	s.mutex.Unlock()
-	s.workers.Wait()
+	s.laneScheduled.Broadcast()
+	workers.Wait()
 }
 
 // QueuedCount returns the number of tasks that wait for a worker.
@@ -176,9 +162,9 @@ func (s *Scheduler) QueuedCount() int {
 	return count
 }
 
-// Load returns what to tell the routers, or nil. The result must not be modified. A nil Scheduler has none.
+// Load returns what to tell the routers, or nil. The result must not be modified.
 func (s *Scheduler) Load() *wirev1.Load {
-	if s == nil || s.load.Load() == nil {
+	if s.load.Load() == nil {
 		return nil
 	}
 	s.mutex.Lock()
@@ -196,171 +182,111 @@ func (s *Scheduler) updateLevel(now clock.Instant) {
 	s.load.Store(s.level.Load())
 }
 
-// Submit queues request on lane, or refuses it at once.
-func (s *Scheduler) Submit(lane *Lane, request Request) {
-	if !s.enqueue(lane, request) {
-		request.Task.Refuse(nil, NewOverloadError("%s has queued the share of identity_id=%d of limit=%d bytes for this router", s.level.Node, request.Identity, maxLaneSize))
-	}
-}
-
 // NewOverloadError returns OVERLOADED with a random retry delay, so that retries do not arrive together.
 func NewOverloadError(format string, arguments ...any) error {
 	return &apierror.Error{Code: apierror.Overloaded, Message: fmt.Sprintf(format, arguments...), RetryAfter: minRetryDelay + rand.N(maxRetryDelay-minRetryDelay)}
 }
 
-func (l *Lane) isFull() bool { return l.requiredSize >= maxLaneSize }
-
-// WaitForRoom blocks while lane is full. A task must not call it.
-func (s *Scheduler) WaitForRoom(lane *Lane) {
-	if lane.unfinishedCount.Load() == 0 {
-		return
-	}
+// Submit queues task, or refuses it at once.
+func (s *Scheduler) Submit(source *Source, task Task) {
+	own := &source.lanes[task.Class]
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for lane.isFull() && !s.closed {
-		s.laneDrained.Wait()
+	if task.Class == Login {
+		s.level.RecordArrival(source.ID)
+	}
+	own.tasks.MaxSize = maxLaneSize
+	isQueued := own.tasks.Push(task.ArrivedAt, task.Identity, task, taskOverhead+task.Size)
+	if isQueued {
+		s.classes[task.Class].queuedCount++
+	}
+	if !own.isScheduled.Load() {
+		s.scheduleLane(own, &s.classes[task.Class])
+		s.laneScheduled.Signal()
+	}
+	s.mutex.Unlock()
+	if !isQueued {
+		task.Run(nil, NewOverloadError("%s has queued the share of identity_id=%d of limit=%d bytes for this router", s.level.Node, task.Identity, maxLaneSize))
 	}
 }
 
-func (s *Scheduler) enqueue(lane *Lane, request Request) (isQueued bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	size := requestOverhead + request.Size
-	if request.Required {
-		lane.requiredSize += size
-		size = 0
-	}
-	if request.Class == Login {
-		s.level.RecordArrival(request.Source)
-	}
-	lane.class, lane.requests.MaxSize = request.Class, maxLaneSize
-	if !lane.requests.Push(request.ArrivedAt, request.Identity, request, size) {
-		return false
-	}
-	lane.unfinishedCount.Add(1)
-	s.classes[lane.class].queuedCount++
-	if !lane.scheduled {
-		s.scheduleLane(lane)
-	}
-	return true
-}
-
-// scheduleLane queues lane in its class, if it has tasks.
-func (s *Scheduler) scheduleLane(lane *Lane) {
-	if lane.scheduled = lane.requests.Len() > 0; !lane.scheduled {
+// scheduleLane queues own in class, if it has tasks.
+func (s *Scheduler) scheduleLane(own *lane, class *classState) {
+	if own.isScheduled.Store(own.tasks.Len() > 0); own.tasks.Len() == 0 {
 		return
 	}
-	class := &s.classes[lane.class]
 	if class.lanes.IsEmpty() {
 		// An idle class saves up no share.
 		class.virtualTime = max(class.virtualTime, s.virtualTime)
 	}
-	class.lanes.Push(lane)
-	s.laneScheduled.Signal()
+	class.lanes.Push(own)
 }
 
 // turn is what a worker takes from one lane.
 type turn struct {
-	lane              *Lane
+	class             Class
+	lane              *lane
 	startedAt         clock.Instant
 	accepted, expired []Task
 	batch             transport.Batch
 }
 
-// runWorker never yields between turns. It would queue behind the readers of
-// every busy connection, and requests would time out while processors read more.
-func (s *Scheduler) runWorker() {
-	var current turn
-	for s.runTurn(&current) {
-	}
-}
-
-// runTurn reuses the buffers of current. It returns false once s is closed.
-func (s *Scheduler) runTurn(current *turn) bool {
-	if !s.advanceTurn(current) {
-		return false
-	}
-	for _, task := range current.expired {
-		task.Refuse(&current.batch, NewOverloadError("%s is overloaded: the request waited for timeout=%s", s.level.Node, overload.RefusalTimeout))
-	}
-	for _, task := range current.accepted {
-		task.Run(&current.batch)
-	}
-	current.batch.Flush()
-	current.lane.unfinishedCount.Add(-int32(len(current.expired) + len(current.accepted)))
-	clear(current.expired)
-	clear(current.accepted)
-	s.finishTurn(current)
-	return true
-}
-
-func (s *Scheduler) finishTurn(finished *turn) {
-	now := s.readClock()
+// startTurn waits for tasks, and fills next with them. It returns false once s is closed.
+func (s *Scheduler) startTurn(next *turn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.classes[finished.lane.class].virtualTime += now.Sub(finished.startedAt) / time.Duration(classes[finished.lane.class].weight)
-	if finished.lane.class.isBulk() {
-		s.idleBulkCount++
-	}
-	if finished.lane.Ordered {
-		s.scheduleLane(finished.lane)
-	}
-}
-
-// advanceTurn waits for the next turn. It returns false once s is closed.
-func (s *Scheduler) advanceTurn(next *turn) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	class := s.selectClass()
-	for ; class == nil && !s.closed; class = s.selectClass() {
+	for next.class = s.selectClass(); next.class == classCount && !s.isClosed; next.class = s.selectClass() {
 		s.laneScheduled.Wait()
 	}
-	if s.closed {
+	if s.isClosed {
 		return false
 	}
-	now := s.readClock()
+	class := &s.classes[next.class]
 	s.virtualTime = max(s.virtualTime, class.virtualTime)
-	lane := class.lanes.Pop()
-	if lane.isFull() {
-		s.laneDrained.Broadcast()
-	}
-	next.lane = lane
-	next.startedAt = now
-	next.accepted = next.accepted[:0]
-	next.expired = next.expired[:0]
-	if lane.class.isBulk() {
-		s.idleBulkCount--
-	}
-	for lane.requests.Len() > 0 && len(next.accepted) < classes[lane.class].turnLength {
-		request, _ := lane.requests.Pop()
+	next.lane, next.startedAt = class.lanes.Pop(), s.readClock()
+	for next.lane.tasks.Len() > 0 && len(next.accepted) < classes[next.class].turnLength {
+		task, _ := next.lane.tasks.Pop()
 		class.queuedCount--
-		class.delay = now.Sub(request.ArrivedAt)
-		if request.Required {
-			lane.requiredSize -= requestOverhead + request.Size
-		} else if class.delay >= overload.RefusalTimeout {
-			next.expired = append(next.expired, request.Task)
-			continue
+		if class.delay = next.startedAt.Sub(task.ArrivedAt); task.IsRequired || class.delay < overload.RefusalTimeout {
+			next.accepted = append(next.accepted, task)
+		} else {
+			next.expired = append(next.expired, task)
 		}
-		next.accepted = append(next.accepted, request.Task)
 	}
-	if lane.class == Login {
+	if next.class.isBulk() {
+		s.idleBulkCount--
+	} else if next.class == Login {
 		s.level.RecordStarts(len(next.accepted))
-		s.updateLevel(now)
-	}
-	if !lane.Ordered {
-		s.scheduleLane(lane)
+		s.updateLevel(next.startedAt)
 	}
 	return true
 }
 
-// selectClass returns the backlogged class that is furthest below its share, or nil.
-func (s *Scheduler) selectClass() *classState {
-	var selected *classState
-	for i := range s.classes {
-		if Class(i).isBulk() && s.idleBulkCount == 0 {
-			continue
-		}
-		if class := &s.classes[i]; !class.lanes.IsEmpty() && (selected == nil || class.virtualTime < selected.virtualTime) {
+func (s *Scheduler) runTurn(current *turn) {
+	for _, task := range current.expired {
+		task.Run(&current.batch, NewOverloadError("%s is overloaded: the request waited for timeout=%s", s.level.Node, overload.RefusalTimeout))
+	}
+	for _, task := range current.accepted {
+		task.Run(&current.batch, nil)
+	}
+	current.batch.Flush()
+	current.expired = slices.Delete(current.expired, 0, len(current.expired))
+	current.accepted = slices.Delete(current.accepted, 0, len(current.accepted))
+	class, elapsed := &s.classes[current.class], s.readClock().Sub(current.startedAt)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	class.virtualTime += elapsed / time.Duration(classes[current.class].weight)
+	if current.class.isBulk() {
+		s.idleBulkCount++
+	}
+	s.scheduleLane(current.lane, class)
+}
+
+// selectClass returns the backlogged class that is furthest below its share, or classCount.
+func (s *Scheduler) selectClass() Class {
+	selected := classCount
+	for class := range classCount {
+		canRun := !s.classes[class].lanes.IsEmpty() && (s.idleBulkCount > 0 || !class.isBulk())
+		if canRun && (selected == classCount || s.classes[class].virtualTime < s.classes[selected].virtualTime) {
 			selected = class
 		}
 	}

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,19 +12,27 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 )
 
-type testTask struct {
-	run    func()
-	refuse func(error)
+func newTask(class Class, isRequired bool, run func()) Task {
+	return Task{Class: class, IsRequired: isRequired, Run: func(_ *transport.Batch, refusal error) {
+		if refusal != nil {
+			panic(refusal)
+		}
+		run()
+	}}
 }
 
-func (t testTask) Run(*transport.Batch)                 { t.run() }
-func (t testTask) Refuse(_ *transport.Batch, err error) { t.refuse(err) }
+func startScheduler(t *testing.T, workerCount int) *Scheduler {
+	scheduler := New("test", clock.ReadProcessClock)
+	var running sync.WaitGroup
+	running.Go(func() { scheduler.Run(t.Context(), workerCount) })
+	t.Cleanup(running.Wait)
+	return scheduler
+}
 
 // source counts the outcomes of one lane's or one identity's requests.
 type source struct {
-	lane                *Lane
+	lane                *Source
 	class               Class
-	router              uint64
 	identity            uint32
 	cost                time.Duration
 	runCount, shedCount int
@@ -40,17 +49,21 @@ type simulation struct {
 
 func newSimulation() *simulation {
 	sim := &simulation{}
-	sim.scheduler = newScheduler(func() clock.Instant { return sim.now })
+	sim.scheduler = New("test", func() clock.Instant { return sim.now })
 	return sim
 }
 
 func (sim *simulation) submit(from *source, count int) {
 	for range count {
-		task := testTask{
-			run:    func() { from.runCount++; sim.now = sim.now.Add(from.cost) },
-			refuse: func(err error) { from.shedCount++; from.lastRefusal = err },
-		}
-		sim.scheduler.Submit(from.lane, Request{Task: task, Class: from.class, Source: from.router, Identity: from.identity, Required: from.required, ArrivedAt: sim.now})
+		sim.scheduler.Submit(from.lane, Task{Class: from.class, Identity: from.identity, IsRequired: from.required, ArrivedAt: sim.now, Run: func(_ *transport.Batch, refusal error) {
+			if refusal != nil {
+				from.shedCount++
+				from.lastRefusal = refusal
+			} else {
+				from.runCount++
+				sim.now = sim.now.Add(from.cost)
+			}
+		}})
 	}
 }
 
@@ -60,6 +73,7 @@ func (sim *simulation) runFor(duration time.Duration, offer func()) {
 		offer()
 		tick = tick.Add(time.Millisecond)
 		for sim.now < tick && sim.scheduler.QueuedCount() > 0 {
+			sim.scheduler.startTurn(&sim.turn)
 			sim.scheduler.runTurn(&sim.turn)
 		}
 		sim.now = max(sim.now, tick)
@@ -70,13 +84,13 @@ func TestOverloadedClassesGetTheirShares(t *testing.T) {
 	sim := newSimulation()
 	sources := map[Class]*source{}
 	totalWeight := 0
-	for class := range ClassCount {
-		sources[class] = &source{lane: &Lane{}, class: class, cost: 20 * time.Microsecond * time.Duration(class+1)}
+	for class := range classCount {
+		sources[class] = &source{lane: &Source{}, class: class, cost: 20 * time.Microsecond * time.Duration(class+1)}
 		totalWeight += classes[class].weight
 	}
 	const duration = 5 * time.Second
 	sim.runFor(duration, func() {
-		for class := range ClassCount {
+		for class := range classCount {
 			for identity := range uint32(50) {
 				sources[class].identity = identity
 				sim.submit(sources[class], 1)
@@ -95,12 +109,12 @@ func TestOverloadedClassesGetTheirShares(t *testing.T) {
 }
 
 func TestNoisySourcesShedOnlyThemselves(t *testing.T) {
-	sim, sharedLane := newSimulation(), &Lane{}
+	sim, sharedLane := newSimulation(), &Source{}
 	const cost = 100 * time.Microsecond
 	noisyIdentity := &source{lane: sharedLane, class: Login, identity: 1, cost: cost}
 	quietIdentity := &source{lane: sharedLane, class: Login, identity: 2, cost: cost}
-	noisyRouter := &source{lane: &Lane{}, class: Login, cost: cost}
-	quietRouter := &source{lane: &Lane{}, class: Login, cost: cost}
+	noisyRouter := &source{lane: &Source{}, class: Login, cost: cost}
+	quietRouter := &source{lane: &Source{}, class: Login, cost: cost}
 	flood := func() {
 		sim.submit(noisyIdentity, 30)
 		for identity := range uint32(30) {
@@ -129,7 +143,7 @@ func TestLoginBacklogSetsALevelThatEnds(t *testing.T) {
 	sim := newSimulation()
 	var routers []*source
 	for router := range uint64(routerCount) {
-		routers = append(routers, &source{router: router, lane: &Lane{}, class: Login, cost: cost})
+		routers = append(routers, &source{lane: &Source{ID: router}, class: Login, cost: cost})
 	}
 	sim.runFor(120*time.Millisecond, func() {
 		for _, router := range routers {
@@ -147,10 +161,10 @@ func TestLoginBacklogSetsALevelThatEnds(t *testing.T) {
 
 func TestBurstIsAbsorbedAndRequiredTasksNeverExpire(t *testing.T) {
 	sim := newSimulation()
-	burst := &source{lane: &Lane{}, class: Login, cost: 200 * time.Microsecond}
+	burst := &source{lane: &Source{}, class: Login, cost: 200 * time.Microsecond}
 	sim.submit(burst, 1000)
 	sim.runFor(time.Second, func() {})
-	required := &source{lane: &Lane{Ordered: true}, class: Reroute, cost: 10 * time.Millisecond, required: true}
+	required := &source{lane: &Source{}, class: Reroute, cost: 10 * time.Millisecond, required: true}
 	sim.submit(required, 300)
 	sim.runFor(4*time.Second, func() {})
 	if burst.runCount != 1000 || required.runCount != 300 {
@@ -159,21 +173,18 @@ func TestBurstIsAbsorbedAndRequiredTasksNeverExpire(t *testing.T) {
 }
 
 func TestOrderedLaneKeepsOrderAcrossWorkers(t *testing.T) {
-	scheduler, lane := New("test", 4), &Lane{Ordered: true}
-	defer scheduler.Close()
-	// The count exceeds the size of a lane, so the submitter may have to wait.
-	const taskCount = 5 * maxLaneSize / requestOverhead
+	scheduler, lane := startScheduler(t, 4), &Source{}
+	const taskCount = maxLaneSize / taskOverhead / 2
 	next, done := 0, make(chan struct{})
 	for i := range taskCount {
-		scheduler.WaitForRoom(lane)
-		scheduler.Submit(lane, Request{Class: Dial, Required: true, Task: testTask{run: func() {
+		scheduler.Submit(lane, newTask(Dial, true, func() {
 			if next != i {
 				t.Errorf("task %d ran at position %d", i, next)
 			}
 			if next++; next == taskCount {
 				close(done)
 			}
-		}}})
+		}))
 	}
 	<-done
 }
@@ -181,7 +192,7 @@ func TestOrderedLaneKeepsOrderAcrossWorkers(t *testing.T) {
 func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 	sim := newSimulation()
 	countInline := func() (count int) {
-		for lane := new(Lane); sim.scheduler.AdmitInline(lane, 1); {
+		for lane := new(Source); sim.scheduler.AdmitInline(lane, Dial, 1); {
 			count++
 		}
 		return count
@@ -205,15 +216,14 @@ func TestInlineBudgetFollowsPollDelay(t *testing.T) {
 }
 
 func TestBulkWorkLeavesWorkersFree(t *testing.T) {
-	scheduler, release, done := New("test", 2), make(chan struct{}), make(chan struct{})
-	defer scheduler.Close()
+	scheduler, release, done := startScheduler(t, 2), make(chan struct{}), make(chan struct{})
 	defer close(release)
 	started := make(chan struct{}, 2)
 	for _, class := range []Class{Reroute, Background} {
-		scheduler.Submit(&Lane{}, Request{Class: class, Required: true, Task: testTask{run: func() { started <- struct{}{}; <-release }}})
+		scheduler.Submit(&Source{}, newTask(class, true, func() { started <- struct{}{}; <-release }))
 	}
 	<-started
-	scheduler.Submit(&Lane{}, Request{Class: Login, Required: true, Task: testTask{run: func() { close(done) }}})
+	scheduler.Submit(&Source{}, newTask(Login, true, func() { close(done) }))
 	<-done
 	if len(started) != 0 {
 		t.Error("both workers ran bulk tasks")
