@@ -23,16 +23,18 @@ var (
 	controlLimits = transport.Limits{MaxFrameSize: 64 << 20, MaxQueueSize: 16 << 20}
 )
 
-// serveUntilEnd calls handleFrame with the lock held for each frame of conn, until either fails or ctx ends.
-func serveUntilEnd(ctx context.Context, conn *driver.Conn, handleFrame func(now clock.Instant, frame transport.Frame) error) error {
+// serveUntilEnd is ReadFrames for a connection that closes with ctx.
+func serveUntilEnd(ctx context.Context, conn *driver.Conn, handleFrame func(transport.Frame) error) error {
 	defer context.AfterFunc(ctx, conn.Close)()
-	return conn.ReadFrames(func(frame transport.Frame) (err error) {
-		conn.RunAsReader(func(now clock.Instant) {
-			if err = ctx.Err(); err == nil {
-				err = handleFrame(now, frame)
-			}
-		})
-		return err
+	return conn.ReadFrames(handleFrame)
+}
+
+// runReaderStep is runStep for the goroutine that reads conn.
+func (r *Router) runReaderStep(conn *driver.Conn, step func(now clock.Instant)) {
+	conn.RunAsReader(func(now clock.Instant) {
+		if r.ctx.Err() == nil {
+			step(now)
+		}
 	})
 }
 
@@ -56,8 +58,8 @@ func (r *Router) serveDevice(secured *tls.Conn) error {
 		conn.Close()
 		return err
 	}
-	err = serveUntilEnd(r.ctx, conn, func(now clock.Instant, frame transport.Frame) error {
-		r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload)
+	err = serveUntilEnd(r.ctx, conn, func(frame transport.Frame) error {
+		r.runReaderStep(conn, func(now clock.Instant) { r.node.Devices.Receive(now, device, frame.Type, frame.Flags, frame.Payload) })
 		return nil
 	})
 	wasClosedByPeer := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)

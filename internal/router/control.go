@@ -89,12 +89,13 @@ func (r *Router) serveControl(ctx context.Context, address string) (hasAnswered 
 	if session == nil {
 		return false, err
 	}
-	err = serveUntilEnd(ctx, conn, func(now clock.Instant, frame transport.Frame) error {
+	err = serveUntilEnd(ctx, conn, func(frame transport.Frame) error {
 		message := new(wirev1.ControllerMessage)
-		if err := frame.DecodeMessage(message); err != nil {
-			return err
+		err := frame.DecodeMessage(message)
+		if err == nil {
+			r.runReaderStep(conn, func(now clock.Instant) { err = r.node.Pool.Receive(now, session, message) })
 		}
-		return r.node.Pool.Receive(now, session, message)
+		return err
 	})
 	r.runStep(func(now clock.Instant) {
 		hasAnswered = session.HasAnswered()

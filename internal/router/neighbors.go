@@ -14,6 +14,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/link"
+	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
 	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/netdial"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
@@ -124,11 +125,22 @@ func (r *Router) startLink(secured *tls.Conn, expected ids.Router) (*linkConnect
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_ = serveUntilEnd(r.ctx, conn, func(now clock.Instant, frame transport.Frame) error {
-			r.node.Links.Receive(now, added, frame.Type, frame.Flags, frame.Payload)
+		_ = serveUntilEnd(r.ctx, conn, func(frame transport.Frame) error {
+			r.handleLinkFrame(added, conn, frame)
 			return nil
 		})
 		r.runStep(func(now clock.Instant) { r.node.Links.Remove(now, added) })
 	}()
 	return &linkConnection{conn.Conn, ended}, nil
+}
+
+func (r *Router) handleLinkFrame(source *link.Link, conn *driver.Conn, frame transport.Frame) {
+	if frame.Type == protocol.FrameRouted {
+		if next, flow := r.node.Links.TakeForwarding(source, frame.Flags, frame.Payload); next != nil {
+			// The endpoints retransmit what a full queue drops.
+			_ = next.(*driver.Conn).Conn.Send(conn.ReaderBatch(), flow, frame.Type, frame.Flags, frame.Payload)
+			return
+		}
+	}
+	r.runReaderStep(conn, func(now clock.Instant) { r.node.Links.Receive(now, source, frame.Type, frame.Flags, frame.Payload) })
 }

@@ -52,6 +52,7 @@ func (t *Table) ProbeLinks(now clock.Instant) {
 }
 
 func (l *Link) probeIfSilent(now clock.Instant) {
+	l.detector.Receive(l.conn.LastReceived())
 	l.detector.Expect(max(now, l.detector.ReceivedAt().Add(edgeTimers.MinMargin)))
 	l.table.Timers.ScheduleBy(&l.timer, l.detector.Deadline())
 }

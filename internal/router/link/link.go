@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// sampleInterval is the longest time in which a link in use measures no round trip.
+	// sampleInterval is the time after which a link that is never idle measures its round trip.
 	sampleInterval = 30 * time.Second
 	// silenceMargin is the time beyond the round trip after which an answer is late, although the link stays up.
 	silenceMargin      = 50 * time.Millisecond
@@ -74,6 +74,7 @@ func (l *Link) moveTo(now clock.Instant, conn protocol.Conn) *Link {
 	l.timer.Fire = func(clock.Instant) { l.conn.Close() }
 	timers.Schedule(&l.timer, now.Add(protocol.CloseTimeout))
 	l.table.links.Set(l.peer, next)
+	l.table.publishHops()
 	next.sendProbe(now)
 	next.updateState(now)
 	return next
@@ -139,7 +140,7 @@ func (l *Link) observeRoundTrip(sample time.Duration) {
 func (l *Link) checkLiveness(now clock.Instant) {
 	l.detector.Receive(l.conn.LastReceived())
 	l.detector.Grace = max(l.table.Timers.Lateness.Grace(now), l.peerLateness.Grace(now))
-	if l.detector.Check(now) {
+	if l.detector.Check(now) || now.Sub(l.probedAt) >= sampleInterval {
 		l.sendProbe(now)
 	}
 	l.checkAnswer(now)
@@ -182,6 +183,7 @@ func (l *Link) announce(now clock.Instant, isUp bool) {
 		l.table.Logger.Info("link state changed", "peer_id", l.peer, "up", isUp)
 	}
 	l.isUp = isUp
+	l.table.publishHops()
 	l.table.handler.HandleLinkState(now, l.describe())
 }
 
@@ -189,13 +191,5 @@ func (l *Link) describe() *wirev1.LinkState {
 	return &wirev1.LinkState{
 		PeerId: uint32(l.peer), Up: l.isUp,
 		RoundTripUs: uint32(max(1, l.roundTrip.Microseconds())), PeerIncarnation: uint64(l.peerIncarnation),
-	}
-}
-
-// send also uses a link that is not up, since it may only be slow.
-func (l *Link) send(now clock.Instant, flow protocol.Flow, flags protocol.Flags, header, body []byte) {
-	l.conn.Send(flow, protocol.FrameRouted, flags, header, body)
-	if now.Sub(l.probedAt) >= sampleInterval {
-		l.sendProbe(now)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/clock"
@@ -36,10 +37,11 @@ type Table struct {
 	*machine.Environment
 	handler Handler
 	// isTransit and peers are from the router's configuration.
-	isTransit      bool
-	peers          map[ids.Router]*wirev1.LinkPeer
-	links          ordered.Map[ids.Router, *Link]
-	forwardedCount uint64
+	isTransit bool
+	peers     map[ids.Router]*wirev1.LinkPeer
+	links     ordered.Map[ids.Router, *Link]
+	// hops is never nil, and its map is never modified.
+	hops atomic.Pointer[map[ids.Router]transitHop]
 	// hasController is from the last SetControllerAvailability. cutOffAt is when IsCutOff was last found true.
 	hasController bool
 	cutOffAt      clock.Instant
@@ -49,11 +51,15 @@ type Table struct {
 	// received and scratch are reused so that a frame costs no allocation.
 	received protocol.Header
 	scratch  [protocol.MaxHeaderSize]byte
+	// forwardedCount is not in the cache line of hops, which every core reads.
+	forwardedCount atomic.Uint64
 }
 
 // NewTable returns a Table with no peers.
 func NewTable(environment *machine.Environment, handler Handler) *Table {
-	return &Table{Environment: environment, handler: handler}
+	t := &Table{Environment: environment, handler: handler}
+	t.publishHops()
+	return t
 }
 
 // Configure replaces the set of peers, and closes the links that it no longer allows.
@@ -69,6 +75,7 @@ func (t *Table) Configure(now clock.Instant, config *wirev1.RouterConfig) {
 			t.Remove(now, link)
 		}
 	}
+	t.publishHops()
 }
 
 // Add starts a link over conn, whose other end has proved publicKey. It replaces an earlier link to peer.
@@ -178,7 +185,7 @@ func (t *Table) receiveRouted(now clock.Instant, source *Link, flags protocol.Fl
 	return true
 }
 
-// routeFrame delivers or forwards a valid frame, which consists of header and body.
+// routeFrame delivers or forwards a valid frame, which consists of header and body. It also uses a link that is not up, since that may only be slow.
 func (t *Table) routeFrame(now clock.Instant, flags protocol.Flags, header *protocol.Header, frame, body []byte) {
 	index := header.Path.Index(t.Self)
 	if index == header.Path.Len()-1 {
@@ -190,8 +197,8 @@ func (t *Table) routeFrame(now clock.Instant, flags protocol.Flags, header *prot
 		next = t.links.Get(header.Path.At(index + 1))
 	}
 	if next != nil {
-		next.send(now, header.Flow(), flags, frame, nil)
-		t.forwardedCount++
+		next.conn.Send(header.Flow(), protocol.FrameRouted, flags, frame, nil)
+		t.forwardedCount.Add(1)
 		if header.IsReturn && flags&protocol.FlagRepair != 0 {
 			// An ingress whose clients are idle learns only from a controller that its links have failed.
 			next.probeIfSilent(now)
@@ -224,7 +231,7 @@ func (t *Table) Send(now clock.Instant, flags protocol.Flags, header *protocol.H
 	if next == nil {
 		return false
 	}
-	next.send(now, header.Flow(), flags, header.Append(t.scratch[:0]), body)
+	next.conn.Send(header.Flow(), protocol.FrameRouted, flags, header.Append(t.scratch[:0]), body)
 	return next.isUp
 }
 
@@ -280,4 +287,4 @@ func (t *Table) ListUp() []*wirev1.LinkState {
 }
 
 // ForwardedCount returns the number of frames that passed through this router.
-func (t *Table) ForwardedCount() uint64 { return t.forwardedCount }
+func (t *Table) ForwardedCount() uint64 { return t.forwardedCount.Load() }

@@ -108,12 +108,40 @@ func TestForwardingFollowsThePathAndTheRoles(t *testing.T) {
 			t.Fatal(err)
 		}
 		header, sender := protocol.Header{Path: path, Kind: protocol.KindMessage}, f.neighbors[testCase.sender]
+		segment := protocol.Header{Path: path, Kind: protocol.KindSegment}
+		if next, _ := f.TakeForwarding(sender.link, 0, segment.Append(nil)); (next != nil) != testCase.expected.isForwarded {
+			t.Errorf("%s: TakeForwarding returned next=%v, expected is_forwarded=%t", testCase.name, next, testCase.expected.isForwarded)
+		}
 		f.Receive(f.now, sender.link, protocol.FrameRouted, 0, header.Append(nil))
 		actual := outcome{len(f.neighbors[3].kinds) > 0, f.deliveredCount > 0, slices.Contains(sender.kinds, protocol.KindUnreachable), sender.isClosed}
 		if actual != testCase.expected {
 			t.Errorf("%s: outcome=%+v, expected %+v", testCase.name, actual, testCase.expected)
 		}
 	}
+}
+
+func TestConcurrentForwardingFollowsTheLinks(t *testing.T) {
+	f := newFixture(t, true)
+	path, _ := protocol.NewPath[uint32](1, 2, 4)
+	check := func(step string, kind protocol.Kind, expected protocol.Conn) {
+		t.Helper()
+		header := protocol.Header{Path: path, Kind: kind}
+		if next, _ := f.TakeForwarding(f.neighbors[1].link, 0, header.Append(nil)); next != expected {
+			t.Errorf("%s: next=%p, expected %p", step, next, expected)
+		}
+	}
+	check("an open waits for admission", protocol.KindOpen, nil)
+	replacement := &neighbor{owner: f}
+	replacement.link, _ = f.Add(f.now, 4, nil, replacement)
+	check("new keys", protocol.KindSegment, replacement)
+	peers := []*wirev1.LinkPeer{{Id: 1}, {Id: 4, Transit: true}}
+	f.Configure(f.now, &wirev1.RouterConfig{Peers: peers})
+	check("no longer a transit router", protocol.KindSegment, nil)
+	f.Configure(f.now, &wirev1.RouterConfig{Transit: true, Peers: peers})
+	check("a transit router again", protocol.KindSegment, replacement)
+	replacement.isSilent = true
+	f.runFor(1500 * time.Millisecond)
+	check("the next link is down", protocol.KindSegment, nil)
 }
 
 func TestSilentPeerIsMarkedDownAndThenClosed(t *testing.T) {
