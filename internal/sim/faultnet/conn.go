@@ -127,7 +127,7 @@ func (c *conn) sleepUntil(until time.Duration, deadline *atomic.Int64) error {
 	}
 	duration := min(until, time.Duration(deadline.Load())) - now
 	if changed == nil {
-		sleepBriefly(duration)
+		time.Sleep(duration)
 		return nil
 	}
 	timer := time.NewTimer(duration)
