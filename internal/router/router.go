@@ -15,6 +15,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 	"github.com/wirrin-logistics/holdfast/internal/router/controllers"
+	"github.com/wirrin-logistics/holdfast/internal/router/hosting"
 	"github.com/wirrin-logistics/holdfast/internal/router/ingress"
 	"github.com/wirrin-logistics/holdfast/internal/router/node"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
@@ -73,7 +74,7 @@ type Router struct {
 	workers sync.WaitGroup
 
 	credentials *credentialStore
-	hosted      *hostedServices
+	hosted      *hosting.Host
 
 	// driver guards node and the fields below.
 	driver *driver.Driver
@@ -140,7 +141,7 @@ func (r *Router) handleConfig(config *wirev1.RouterConfig, isCurrent bool) {
 	if isCurrent {
 		r.credentials.TrustRoots(config.GetRoots())
 		r.updateControllerDialers()
-		r.hosted.configure(config)
+		r.hosted.Configure(config)
 	}
 	r.updateLinkDialers(config, isCurrent)
 }

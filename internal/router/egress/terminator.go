@@ -27,12 +27,12 @@ const (
 
 // Host is the hosting side of one device's connection, or of the router's own hosted services.
 type Host struct {
-	conn        protocol.Conn
+	conn        protocol.Sender
 	terminators ordered.Map[ids.Binding, *terminator]
 }
 
 // NewHost returns a Host with no terminators.
-func NewHost(conn protocol.Conn) *Host { return &Host{conn: conn} }
+func NewHost(conn protocol.Sender) *Host { return &Host{conn: conn} }
 
 // terminator is one binding. While presence.Online is false it is not offered
 // to new circuits, and its streams continue.

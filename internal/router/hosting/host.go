@@ -8,23 +8,28 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/auth/pki"
 	"github.com/wirrin-logistics/holdfast/internal/clock"
 	"github.com/wirrin-logistics/holdfast/internal/endpoint"
 	"github.com/wirrin-logistics/holdfast/internal/wire/driver"
+	"github.com/wirrin-logistics/holdfast/internal/wire/liveness"
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
+
+// maxQueueSize bounds the frames that wait for a Host. Their streams' windows keep the queue far shorter.
+const maxQueueSize = 64 << 20
 
 // Router is the Host's connection to the router that it runs in. Its methods
 // are called with the Host's lock held, and must copy what they keep.
 type Router interface {
 	// SendFrame sends header and body as one FrameRouted.
 	SendFrame(flags protocol.Flags, header, body []byte)
-	// Call asks a controller. It calls finish once, with the reply or an error, later and with no lock held.
+	// Call asks a controller. It calls finish once, with the reply or an error. finish does not block.
 	Call(request *wirev1.RouterMessage, finish func(reply *wirev1.ControllerMessage))
 	Unbind(request *wirev1.Unbind)
 	// Announce binds a terminator, or changes whether it is online.
@@ -41,28 +46,31 @@ type Options struct {
 	Router  Router
 }
 
-// Host is an in-process device. It is safe for concurrent use.
+// Host is an in-process device. It is safe for concurrent use, and its methods only queue events for Run.
 type Host struct {
 	ctx     context.Context
-	cancel  context.CancelFunc
 	options Options
 
-	// driver guards the fields below. Lock order: driver, then the router's locks.
+	// queueMutex guards events, and queueSize, which is the bytes of their frames.
+	queueMutex sync.Mutex
+	events     []func(now clock.Instant)
+	queueSize  int
+	wake       chan struct{}
+
+	// driver guards the fields below. Lock order: driver, the router's locks, queueMutex.
 	driver   *driver.Driver
 	endpoint *endpoint.Endpoint
 	keys     keyRefresher
 	// configured is the last configuration. terminators also holds removed ones that still have streams.
-	configured      []*wirev1.HostedTerminator
-	configuredIndex uint64
-	terminators     []*terminator
+	configured  *wirev1.RouterConfig
+	terminators []*terminator
 	// restoreTimer starts the terminators again that the router has withdrawn.
 	restoreTimer clock.Timer
 }
 
-// New returns a Host with no terminators. It closes when ctx ends.
+// New returns a Host with no terminators. ctx ends Run.
 func New(ctx context.Context, options Options) *Host {
-	h := &Host{options: options, driver: driver.New(driver.Config{})}
-	h.ctx, h.cancel = context.WithCancel(ctx)
+	h := &Host{ctx: ctx, options: options, wake: make(chan struct{}, 1), driver: driver.New(driver.Config{})}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	h.endpoint = endpoint.New(endpoint.Config{
 		Credentials: options.Credentials,
@@ -73,26 +81,58 @@ func New(ctx context.Context, options Options) *Host {
 		AfterInput:  h.driver.AfterInput,
 		RefreshKeys: h.keys.sendRequest,
 	})
-	h.keys.initialize(h, random)
+	h.keys = keyRefresher{host: h, random: random, backoff: liveness.Backoff{Min: minKeysRetryDelay, Max: protocol.CloseTimeout}}
+	h.keys.timer.Fire = h.keys.sendRequest
 	h.restoreTimer.Fire = h.applyConfiguration
-	context.AfterFunc(h.ctx, h.Close)
 	return h
 }
 
-// Configure replaces the set of terminators. Streams of removed ones continue.
+// Run applies the events until the Host's context ends, and then resets every stream.
+func (h *Host) Run() {
+	defer h.driver.Close()
+	for h.ctx.Err() == nil {
+		select {
+		case <-h.ctx.Done():
+		case <-h.wake:
+		}
+		h.queueMutex.Lock()
+		events := h.events
+		h.events, h.queueSize = nil, 0
+		h.queueMutex.Unlock()
+		for _, event := range events {
+			h.driver.Run(event)
+		}
+	}
+	h.driver.Run(func(now clock.Instant) {
+		for h.configured = nil; len(h.terminators) > 0; {
+			h.terminators[0].close(now, net.ErrClosed)
+		}
+	})
+}
+
+// queueEvent drops a frame, whose size is positive, if the queue is full.
+func (h *Host) queueEvent(size int, event func(now clock.Instant)) {
+	h.queueMutex.Lock()
+	defer h.queueMutex.Unlock()
+	if size == 0 || h.queueSize < maxQueueSize {
+		h.events = append(h.events, event)
+		h.queueSize += size
+	}
+	if len(h.wake) == 0 {
+		h.wake <- struct{}{}
+	}
+}
+
+// Configure replaces the set of terminators. Streams of removed ones continue. config is nil if the router has none.
 func (h *Host) Configure(config *wirev1.RouterConfig) {
-	h.driver.Lock()
-	defer h.driver.Unlock()
-	h.configured = config.GetHosted()
-	h.configuredIndex = config.GetIndex()
-	h.applyConfiguration(h.driver.Now())
+	h.queueEvent(0, func(now clock.Instant) {
+		h.configured = config
+		h.applyConfiguration(now)
+	})
 }
 
 func (h *Host) applyConfiguration(now clock.Instant) {
-	if h.ctx.Err() != nil {
-		return
-	}
-	added := slices.Clone(h.configured)
+	added := slices.Clone(h.configured.GetHosted())
 	for _, existing := range slices.Clone(h.terminators) {
 		if existing.isRemoved {
 			continue
@@ -104,35 +144,30 @@ func (h *Host) applyConfiguration(now clock.Instant) {
 			existing.remove(now)
 		}
 	}
-	if len(added) > 0 && !h.keys.timer.IsScheduled() {
-		h.keys.sendRequest(now)
-	}
 	for _, hosted := range added {
 		if err := h.startTerminator(now, hosted); err != nil {
 			h.options.Logger.Error("terminator is not hosted", "terminator", hosted.Name, "error", err)
 		}
 	}
-}
-
-// HandleFrame applies a FrameRouted. It does not retain frame.
-func (h *Host) HandleFrame(flags protocol.Flags, frame []byte) {
-	h.driver.Lock()
-	defer h.driver.Unlock()
-	if err := h.endpoint.HandleRouted(h.driver.Now(), flags, frame); err != nil {
-		h.options.Logger.Debug("dropped a frame for a hosted terminator", "error", err)
+	if !h.keys.timer.IsScheduled() {
+		h.keys.sendRequest(now)
 	}
 }
 
-// HandleMessage applies lost_routers or unbound.
-func (h *Host) HandleMessage(message *wirev1.EdgeMessage) {
-	h.driver.Lock()
-	defer h.driver.Unlock()
-	now := h.driver.Now()
-	switch body := message.Body.(type) {
+// Send implements protocol.Sender, for a FrameRouted.
+func (h *Host) Send(_ protocol.Flow, _ protocol.FrameType, flags protocol.Flags, header, body []byte) {
+	frame := slices.Concat(header, body)
+	// The egress has encoded the header, so it is valid.
+	h.queueEvent(len(frame), func(now clock.Instant) { _ = h.endpoint.HandleRouted(now, flags, frame) })
+}
+
+// SendMessage implements protocol.Sender, for an EdgeMessage.
+func (h *Host) SendMessage(_ protocol.Flow, _ protocol.Flags, message protocol.Message) {
+	switch body := message.(*wirev1.EdgeMessage).Body.(type) {
 	case *wirev1.EdgeMessage_LostRouters:
-		h.endpoint.HandleLostRouters(now, body.LostRouters)
+		h.queueEvent(0, func(now clock.Instant) { h.endpoint.HandleLostRouters(now, body.LostRouters) })
 	case *wirev1.EdgeMessage_Unbound:
-		h.handleUnbound(now, body.Unbound)
+		h.queueEvent(0, func(now clock.Instant) { h.handleUnbound(now, body.Unbound) })
 	}
 }
 
@@ -145,20 +180,9 @@ func (h *Host) handleUnbound(now clock.Instant, unbound *wirev1.Unbind) {
 	h.driver.Timers().ScheduleBy(&h.restoreTimer, now.Add(protocol.HeartbeatInterval))
 }
 
-// Close resets every stream. It is idempotent.
-func (h *Host) Close() {
-	h.cancel()
-	h.driver.Lock()
-	for len(h.terminators) > 0 {
-		h.terminators[0].close(h.driver.Now(), net.ErrClosed)
-	}
-	h.driver.Unlock()
-	h.driver.Close()
-}
-
 // callController runs handle with the lock held.
 func (h *Host) callController(request *wirev1.RouterMessage, handle func(now clock.Instant, reply *wirev1.ControllerMessage)) {
 	h.options.Router.Call(request, func(reply *wirev1.ControllerMessage) {
-		h.driver.Run(func(now clock.Instant) { handle(now, reply) })
+		h.queueEvent(0, func(now clock.Instant) { handle(now, reply) })
 	})
 }

@@ -69,6 +69,7 @@ func newFixture(t *testing.T) *fixture {
 		Credentials: func() *pki.Credentials { return router }, Clock: clock.System{}, Network: transport.TCP{},
 		Logger: slog.New(slog.DiscardHandler), Router: f,
 	})
+	go f.host.Run()
 	f.client = endpoint.New(endpoint.Config{
 		Credentials: func() *pki.Credentials { return f.device }, Clock: clock.System{}, Timers: f.driver.Timers(), Random: rand.New(rand.NewPCG(1, 1)),
 	})
@@ -140,7 +141,7 @@ func (c circuit) SendSegment(_ protocol.Route, isOpen bool, flags protocol.Flags
 		c.header.Kind = protocol.KindOpen
 	}
 	frame := slices.Concat(c.header.Append(nil), segment)
-	c.tasks <- func() { c.host.HandleFrame(flags, frame) }
+	c.tasks <- func() { c.host.Send(protocol.Flow{}, protocol.FrameRouted, flags, frame, nil) }
 }
 
 func (circuit) HandleAccept(clock.Instant)                     {}
@@ -246,7 +247,7 @@ func TestWithdrawnTerminatorResetsStreamsAndReturns(t *testing.T) {
 	presence := <-f.presences
 	conn := f.dial(presence, "early")
 	expectEcho(t, conn, "early")
-	f.host.HandleMessage(&wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Unbound{Unbound: &wirev1.Unbind{Binding: presence.Binding}}})
+	f.host.SendMessage(protocol.Flow{}, 0, &wirev1.EdgeMessage{Body: &wirev1.EdgeMessage_Unbound{Unbound: &wirev1.Unbind{Binding: presence.Binding}}})
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, endpoint.ErrReset) {
 		t.Errorf("error = %v", err)
 	}

@@ -23,20 +23,9 @@ type keyRefresher struct {
 	isPending bool
 }
 
-func (k *keyRefresher) initialize(host *Host, random *rand.Rand) {
-	k.host = host
-	k.random = random
-	k.backoff = liveness.Backoff{Min: minKeysRetryDelay, Max: protocol.CloseTimeout}
-	k.timer.Fire = func(now clock.Instant) {
-		if len(host.terminators) > 0 {
-			k.sendRequest(now)
-		}
-	}
-}
-
-// sendRequest does nothing while a request is unanswered. The answer schedules the next.
+// sendRequest does nothing while a request is unanswered, or nothing is hosted. The answer schedules the next.
 func (k *keyRefresher) sendRequest(clock.Instant) {
-	if k.isPending {
+	if k.isPending || len(k.host.terminators) == 0 {
 		return
 	}
 	k.isPending = true

@@ -81,7 +81,7 @@ func (t *terminator) getRanges() (addresses, ports []string) {
 // adoptRanges takes the addresses and ports of a configuration. They need no expiry: the router
 // admits an open only with an unexpired ticket's pass, and that ticket's statement precedes it.
 func (t *terminator) adoptRanges(config *wirev1.HostedTerminator) {
-	t.listener.AdoptRanges(&wirev1.ServiceStatement{Index: t.host.configuredIndex, ExpiryMs: math.MaxInt64 / 2, Addresses: config.Addresses, Ports: config.Ports})
+	t.listener.AdoptRanges(&wirev1.ServiceStatement{Index: t.host.configured.GetIndex(), ExpiryMs: math.MaxInt64 / 2, Addresses: config.Addresses, Ports: config.Ports})
 }
 
 // hasSameTarget reports whether other differs at most in its service's addresses and ports.

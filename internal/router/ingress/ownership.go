@@ -310,21 +310,17 @@ func (t *Ingress) revokeCircuit(now clock.Instant, sender ids.Controller, comman
 	if revoked == nil {
 		return
 	}
-	if sender != t.ownership.owner || ids.Epoch(command.Epoch) != t.ownership.epoch {
-		t.observer(Event{
-			Kind: EventCommandRejected, Circuit: ids.Circuit{Ingress: t.Self, Incarnation: t.Incarnation, Sequence: sequence},
-			Controller: sender, Epoch: ids.Epoch(command.Epoch),
-		})
+	event := Event{Kind: EventCommandObeyed, Circuit: ids.Circuit{Ingress: t.Self, Incarnation: t.Incarnation, Sequence: sequence}, Controller: sender, Epoch: ids.Epoch(command.Epoch)}
+	if sender != t.ownership.owner || event.Epoch != t.ownership.epoch {
+		event.Kind = EventCommandRejected
+		t.observer(event)
 		return
 	}
 	// An owner that is behind the circuit revokes only for a pending block. The router enforces those that have not ended.
 	if command.Index < revoked.index && (t.pool.HasEndedBlock(revoked.client.identity) || t.pool.HasEndedBlock(revoked.listener.host)) {
 		return
 	}
-	t.observer(Event{
-		Kind: EventCommandObeyed, Circuit: ids.Circuit{Ingress: t.Self, Incarnation: t.Incarnation, Sequence: sequence},
-		Controller: sender, Epoch: ids.Epoch(command.Epoch),
-	})
+	t.observer(event)
 	t.invalidateSession(now, revoked.client)
 	t.tickets.requestAlternatives(now, revoked.listener.service)
 	t.abortCircuit(now, revoked, apierror.ToProto(reason.WithIndex(command.Index)))

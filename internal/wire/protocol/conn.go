@@ -8,13 +8,18 @@ type Message interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-// Conn is a connection as a sans-I/O state machine sees it. No method blocks,
+// Sender is the sending side of a connection as a sans-I/O state machine sees it. No method blocks,
 // retains its arguments or calls the state machine.
-type Conn interface {
+type Sender interface {
 	// Send queues one frame, header and body concatenated, and may drop it.
 	Send(flow Flow, frameType FrameType, flags Flags, header, body []byte)
 	// SendMessage queues a FrameMessage, which is lost only with the connection.
 	SendMessage(flow Flow, flags Flags, message Message)
+}
+
+// Conn is the whole connection, under the same rules.
+type Conn interface {
+	Sender
 	// DropFlow discards the flow's queued frames, and keeps its messages.
 	DropFlow(flow Flow)
 	// LastReceived returns when the last byte arrived.
