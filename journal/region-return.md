@@ -29,7 +29,7 @@ p99.9 in ms after the return, at scale 0.1, one run each. The first two rows use
 | The whole scenario on the 12 machines that `plan` sizes, with 6045c79, seeds 300 and 302 | 123; 123 | 201; 204 | 118 | under 4 in any second |
 
 **Most of the miss was not the product's.** `plan` asked for 11.8 cores where the east machines had 8, and two controllers started beside 110 access routers, which then made 550 TLS handshakes with them.
-And the simulated network gave a busy process one write of its peer for each read, so a saturated process fell further behind (6045c79).
+And the simulated network gave a busy process one write of its peer for each read, before which the transport yielded, so a saturated process fell further behind (6045c79).
 
 **Wrong guess:** that a slow second 16 s after the fire was the close of all circuits to dead hosts. Spreading those closes over 4 s moved that second by three, and left it as slow and in one process.
 The change was not kept, and on the larger machines that second is not slow.

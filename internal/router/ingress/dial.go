@@ -23,6 +23,8 @@ type dialKey struct {
 	binding ids.Binding
 	// hasFailed is Resolve.has_failed.
 	hasFailed bool
+	// isFirstCheck asks only for the confirmation of the session.
+	isFirstCheck bool
 }
 
 func (k dialKey) computeWaiterSize() int { return waiterOverhead + len(k.name) }
@@ -59,7 +61,11 @@ func (t *Ingress) dialController(now clock.Instant, client *Client, key dialKey,
 	}
 	client.waiterSize += key.computeWaiterSize()
 	client.dials[key] = &dial{key: key, token: client.session.token, waiters: []controllers.ReplyHandler{finish}}
-	t.sendDial(now, client, client.dials[key])
+	if key.isFirstCheck {
+		t.sendFirstCheck(now, client, client.dials[key])
+	} else {
+		t.sendDial(now, client, client.dials[key])
+	}
 }
 
 func (t *Ingress) sendDial(requestedAt clock.Instant, client *Client, started *dial) {

@@ -45,18 +45,26 @@ func (t *Ingress) findUsableTicket(client *Client, cached *service) *service {
 
 // Resolve answers a device's Resolve through reply.
 func (t *Ingress) Resolve(now clock.Instant, client *Client, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
-	binding := ids.Binding(request.Binding)
-	if binding != 0 {
+	if binding := ids.Binding(request.Binding); binding != 0 {
 		if client.resumedBindings == nil || len(client.resumedBindings) >= maxBindingCount {
 			client.resumedBindings = map[ids.Binding]clock.Instant{}
 		}
 		client.resumedBindings[binding] = now
 	}
 	client.session.minIndex = max(client.session.minIndex, request.MinIndex)
-	if !request.SkipCache && t.lacksOnlyConfirmation(client, t.tickets.byName[request.Service]) {
-		t.awaitConfirmation(now, client, func(now clock.Instant) { t.Resolve(now, client, request, reply) })
-		return
+	isUnconfirmed := client.session.hasNewToken && client.session.services == nil
+	if isUnconfirmed && t.tickets.byName[request.Service] != nil && !request.SkipCache && !t.isCacheOff {
+		t.dialController(now, client, dialKey{isFirstCheck: true}, func(now clock.Instant, _ *wirev1.ControllerMessage) {
+			t.answerResolve(now, client, request, reply)
+		})
+	} else {
+		t.answerResolve(now, client, request, reply)
 	}
+}
+
+// answerResolve asks a controller unless the cache can answer.
+func (t *Ingress) answerResolve(now clock.Instant, client *Client, request *wirev1.Resolve, reply func(*wirev1.Offer, *apiv1.Error)) {
+	binding := ids.Binding(request.Binding)
 	cached := t.findUsableTicket(client, t.tickets.byName[request.Service])
 	if cached != nil && t.findBestRank(cached) >= unreachableRank {
 		t.probeRetainedListeners(now, cached)

@@ -29,8 +29,6 @@ type session struct {
 	token string
 	// hasNewToken says that no controller has seen token on this connection.
 	hasNewToken bool
-	// firstCheck holds the requests that wait for the first confirmation of token.
-	firstCheck firstCheck
 	// expiryMs is when the last confirmed token expires, and confirmedUntilMs the confirming controller's limit.
 	expiryMs, confirmedUntilMs int64
 	// index is the log index of the confirmation, and minIndex the greatest that the device has named.
@@ -86,7 +84,6 @@ func (t *Ingress) Present(now clock.Instant, client *Client, sessionToken string
 	}
 	client.session.token = sessionToken
 	client.session.hasNewToken = true
-	client.session.firstCheck.isRequested = false
 	if client.checkRequest(now) == nil {
 		// A dial that follows at once confirms the session too.
 		t.sessionChecks.Add(client, now.Add(protocol.ReportInterval/4))
@@ -151,6 +148,24 @@ func (t *Ingress) newSessionBatcher() *controllers.Batcher[*Client] {
 		NewRequest: newConfirmRequest,
 		HandleReply: func(now clock.Instant, clients []*Client, _ *wirev1.RouterMessage, reply *wirev1.ControllerMessage) uint64 {
 			return t.handleConfirmReply(now, clients, reply)
+		},
+	})
+}
+
+// sendFirstCheck confirms a connection once, for all the resolves that a device sends after a change of ingress.
+func (t *Ingress) sendFirstCheck(now clock.Instant, client *Client, started *dial) {
+	t.sessionChecks.Remove(client)
+	clients := []*Client{client}
+	t.pool.Call(now, controllers.Call{
+		Need: controllers.NeedDial, MinIndex: client.session.minIndex, Device: client.device, Request: newConfirmRequest(clients),
+		Finish: func(now clock.Instant, reply *wirev1.ControllerMessage) {
+			if client.isDetached {
+				return
+			}
+			if t.handleConfirmReply(now, clients, reply) == 0 {
+				t.sessionChecks.Add(client, now)
+			}
+			t.finishDial(now, client, started, reply)
 		},
 	})
 }
