@@ -28,10 +28,7 @@ func (a *Authority) newConfirmation(state *State, identity *store.Identity, view
 
 // ConfirmSession decides whether ingress may open circuits for a device from its cache.
 func (a *Authority) ConfirmSession(state *State, ingress ids.Router, check *wirev1.SessionCheck) (*wirev1.Confirmation, error) {
-	if err := state.CheckLease(lease.Dial); err != nil {
-		return nil, err
-	}
-	identity, err := state.AuthenticateDevice(check.GetDevice())
+	identity, err := state.authenticateFor(lease.Dial, check.GetDevice())
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +48,7 @@ func (a *Authority) ConfirmSession(state *State, ingress ids.Router, check *wire
 
 // AuthorizeDial decides the client's end of a dial through ingress. The reply lacks its ticket and routes.
 func (a *Authority) AuthorizeDial(state *State, ingress ids.Router, request *wirev1.DialRequest) (*wirev1.DialReply, ids.Service, error) {
-	if err := state.CheckLease(lease.Dial); err != nil {
-		return nil, 0, err
-	}
-	identity, err := state.AuthenticateDevice(request.Device)
+	identity, err := state.authenticateFor(lease.Dial, request.Device)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -109,10 +109,7 @@ func (a *Authority) verifyListener(state *State, listener *Listener, serviceName
 
 // AuthorizeBind decides a bind through egress. It needs no lease, and a session only for staff.
 func (a *Authority) AuthorizeBind(state *State, egress ids.Router, request *wirev1.BindRequest) (*wirev1.BindReply, error) {
-	if err := state.CheckLease(lease.Bind); err != nil {
-		return nil, err
-	}
-	identity, err := state.AuthenticateDevice(request.Device)
+	identity, err := state.authenticateFor(lease.Bind, request.Device)
 	if err != nil {
 		return nil, err
 	}

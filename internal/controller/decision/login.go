@@ -19,7 +19,7 @@ const maxLoginViewSize = 32 << 10
 
 // LoginThroughRouter issues a session for a signed login proof.
 func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
-	identity, err := state.authenticateForLogin(request.Device)
+	identity, err := state.authenticateFor(lease.Login, request.Device)
 	if err != nil {
 		return nil, err
 	}
@@ -49,18 +49,11 @@ func (a *Authority) LoginThroughRouter(state *State, routerID ids.Router, reques
 // LoginWithCertificate issues a session to a device whose TLS handshake with
 // this controller proved its key.
 func (a *Authority) LoginWithCertificate(state *State, device *wirev1.Device, idToken string) (*wirev1.LoginReply, error) {
-	identity, err := state.authenticateForLogin(device)
+	identity, err := state.authenticateFor(lease.Login, device)
 	if err != nil {
 		return nil, err
 	}
 	return a.issueSession(state, &identity, &wirev1.LoginRequest{Device: device, IdToken: idToken})
-}
-
-func (s *State) authenticateForLogin(device *wirev1.Device) (store.Identity, error) {
-	if err := s.CheckLease(lease.Login); err != nil {
-		return store.Identity{}, err
-	}
-	return s.AuthenticateDevice(device)
 }
 
 func (a *Authority) issueSession(state *State, identity *store.Identity, request *wirev1.LoginRequest) (*wirev1.LoginReply, error) {
@@ -116,7 +109,7 @@ func (a *Authority) issueSession(state *State, identity *store.Identity, request
 
 // RenewWithSession issues a new certificate for a device's enrolled key. Staff need a valid session token.
 func (a *Authority) RenewWithSession(state *State, request *wirev1.RenewRequest) (*wirev1.RenewReply, error) {
-	identity, err := state.authenticateForLogin(request.Device)
+	identity, err := state.authenticateFor(lease.Login, request.Device)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +122,7 @@ func (a *Authority) RenewWithSession(state *State, request *wirev1.RenewRequest)
 
 // RenewWithCertificate is RenewWithSession for a direct caller. Staff need what a login needs.
 func (a *Authority) RenewWithCertificate(state *State, device *wirev1.Device, idToken string) (*wirev1.RenewReply, error) {
-	identity, err := state.authenticateForLogin(device)
+	identity, err := state.authenticateFor(lease.Login, device)
 	if err != nil {
 		return nil, err
 	}

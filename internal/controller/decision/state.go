@@ -2,6 +2,7 @@ package decision
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"iter"
 	"maps"
@@ -104,6 +105,12 @@ func (s *State) AuthenticateDevice(device *wirev1.Device) (store.Identity, error
 		return store.Identity{}, err
 	}
 	return identity, s.checkCertificateExpiry(identity.Name, time.UnixMilli(device.CertificateExpiryMs))
+}
+
+// authenticateFor is AuthenticateDevice, if the lease allows operation.
+func (s *State) authenticateFor(operation lease.Operation, device *wirev1.Device) (store.Identity, error) {
+	identity, err := s.AuthenticateDevice(device)
+	return identity, cmp.Or(s.CheckLease(operation), err)
 }
 
 // AuthenticateRouter checks a router's certificate against committed state.

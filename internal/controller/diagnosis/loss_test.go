@@ -90,6 +90,7 @@ func TestPredictLossRefusesUnknownNames(t *testing.T) {
 
 func TestWarningsNameWhatDependsOnOneRegion(t *testing.T) {
 	f := newWarehouses(t)
+	f.addService(&apiv1.Service{Name: "scale", Attributes: []string{singleRegionAttribute}}, "site")
 	requireWarnings := func(expected ...string) {
 		t.Helper()
 		if actual := f.newView().ListWarnings(); !slices.EqualFunc(actual, expected, strings.HasPrefix) {

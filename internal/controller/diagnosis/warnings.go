@@ -8,6 +8,9 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/ids"
 )
 
+// singleRegionAttribute marks a service whose hosts are meant to be in one region, such as a site's own.
+const singleRegionAttribute = "single-region"
+
 // ListWarnings names the routers and services that depend on one region. A router without a region causes none.
 func (v *View) ListWarnings() []string {
 	t := v.Topology()
@@ -33,7 +36,7 @@ func (v *View) ListWarnings() []string {
 		}
 	}
 	for service := range v.Snapshot.Services() {
-		if region := t.findCommonRegion(v.listHostingRouters(ids.Service(service.Id))); region != "" {
+		if region := t.findCommonRegion(v.listHostingRouters(ids.Service(service.Id))); region != "" && !slices.Contains(service.Attributes, singleRegionAttribute) {
 			services[region] = append(services[region], service.Name)
 		}
 	}

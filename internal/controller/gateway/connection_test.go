@@ -239,3 +239,14 @@ func TestDirectoryThroughARouter(t *testing.T) {
 		t.Errorf("without a policy, directory = %v", directory)
 	}
 }
+
+func TestFirstReadyStatusHasBeacon(t *testing.T) {
+	f := newFixture(t)
+	f.status.Store(&lease.Status{})
+	f.gateway.RefreshBeacon()
+	f.setLease(0, 0)
+	state := f.gateway.ReadState()
+	if status := f.gateway.buildStatus(&state); !status.CanLogin || status.Beacon == nil {
+		t.Errorf("status = %v, expected can_login and a beacon", status)
+	}
+}

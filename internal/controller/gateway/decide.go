@@ -84,7 +84,7 @@ func (g *Gateway) decideLookup(state *decision.State, lookup *wirev1.LookupReque
 	if lookup.Directory {
 		return g.lookUpDirectory(state, lookup)
 	}
-	return g.LookupWithSession(state, lookup)
+	return g.Authority.Lookup(state, lookup, true)
 }
 
 func (c *Connection) decideRenewal(state *decision.State, renew *wirev1.RenewRequest) (*wirev1.RenewReply, error) {

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/decision"
-	"github.com/wirrin-logistics/holdfast/internal/controller/lease"
 	"github.com/wirrin-logistics/holdfast/internal/controller/routing"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	"github.com/wirrin-logistics/holdfast/internal/ids"
@@ -144,10 +143,7 @@ func (g *Gateway) BuildDirectory(state *decision.State, id ids.Identity, request
 
 // lookUpDirectory answers a device that reaches no controller itself.
 func (g *Gateway) lookUpDirectory(state *decision.State, lookup *wirev1.LookupRequest) (*wirev1.LookupReply, error) {
-	if err := cmp.Or(state.CheckLease(lease.LocalRead), decision.CheckIndex(state.Snapshot, lookup.MinIndex)); err != nil {
-		return nil, err
-	}
-	identity, err := state.AuthenticateDevice(lookup.Device)
+	identity, err := state.AuthenticateForLookup(lookup)
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func (g *Gateway) Lookup(ctx context.Context, peer pki.Peer, minIndex uint64, di
 	// The lookup reports STALE_REPLICA itself, after it has checked the lease.
 	_, _ = g.WaitForIndex(ctx, minIndex)
 	return runScheduled(ctx, g, operationLookup, device, func(state *decision.State) (*wirev1.LookupReply, error) {
-		return state.LookupWithCertificate(&wirev1.LookupRequest{Device: device, MinIndex: minIndex, Digest: digest})
+		return g.Authority.Lookup(state, &wirev1.LookupRequest{Device: device, MinIndex: minIndex, Digest: digest}, false)
 	})
 }
 

@@ -117,6 +117,12 @@ func (g *Gateway) sendStatus(connections []*Connection) {
 }
 
 func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
+	beacon := g.beacon.Load()
+	if beacon == nil {
+		// No device can log in without one, so a controller that has just become ready does not wait for the tick.
+		beacon = g.SignBeacon(state)
+		g.beacon.Store(beacon)
+	}
 	isLeader, _ := g.options.Witness.ReadProgress()
 	status := &wirev1.Status{
 		Incarnation:     uint64(g.options.Incarnation),
@@ -125,7 +131,7 @@ func (g *Gateway) buildStatus(state *decision.State) *wirev1.Status {
 		AgeMs:           state.AgeMs(),
 		CanLogin:        state.CheckLease(lease.Login) == nil,
 		CanDial:         state.CheckLease(lease.Dial) == nil,
-		Beacon:          g.beacon.Load(),
+		Beacon:          beacon,
 		DiskCounter:     g.options.Witness.DiskCounter(),
 		ClusterEpoch:    g.options.Witness.ClusterEpoch(),
 		Region:          state.Snapshot.Controller(ids.Controller(g.options.Credentials.ID)).GetRegion(),

@@ -21,65 +21,42 @@ func newAddress(text string) (created address) {
 
 func (a *address) String() string { return strings.ToValidUTF8(string(a.text[:a.length]), "\uFFFD") }
 
-// attachmentLists holds a linked list for each identity, in chunks. With a slice
+// attachmentLists holds the attachments of each identity, in chunks. With a slice
 // for each, the garbage collector would mark millions of objects.
 type attachmentLists struct {
-	// heads holds the position of each first node. It is a map, because each recovery skips millions of IDs.
-	heads map[ids.Identity]position
-	// identities lists the keys of heads, and only grows.
-	identities []ids.Identity
-	chunks     []*[chunkLength]listNode
-	// lastPosition is the greatest that has been used, and firstFree starts the list of those that no longer are.
-	lastPosition, firstFree position
+	// indexes is a map, because each recovery skips millions of IDs. It only grows.
+	indexes map[ids.Identity]int32
+	chunks  []*[chunkLength]attachmentList
 }
 
-// position is the index of a node in all chunks. 0 ends a list.
-type position uint32
-
-type listNode struct {
-	attachment
-	next position
+type attachmentList struct {
+	identity ids.Identity
+	// attachments aliases single while the identity has had only one at a time.
+	attachments []attachment
+	single      [1]attachment
 }
 
-func (l *attachmentLists) getNode(at position) *listNode {
-	return &l.chunks[at/chunkLength][at%chunkLength]
+func (l *attachmentLists) at(index int) *attachmentList {
+	return &l.chunks[index/chunkLength][index%chunkLength]
 }
 
-// appendList appends a copy of the attachments of id to buffer.
-func (l *attachmentLists) appendList(buffer []attachment, id ids.Identity) []attachment {
-	for at := l.heads[id]; at != 0; at = l.getNode(at).next {
-		buffer = append(buffer, l.getNode(at).attachment)
+// find returns the attachments of id, without a copy.
+func (l *attachmentLists) find(id ids.Identity) []attachment {
+	if index, isFound := l.indexes[id]; isFound {
+		return l.at(int(index)).attachments
 	}
-	return buffer
+	return nil
 }
 
-// replaceList requires at least one attachment.
-func (l *attachmentLists) replaceList(id ids.Identity, attachments []attachment) {
-	head := l.heads[id]
-	if head == 0 {
-		l.identities = append(l.identities, id)
+func (l *attachmentLists) replace(id ids.Identity, attachments []attachment) {
+	if _, isFound := l.indexes[id]; !isFound {
+		if len(l.indexes)%chunkLength == 0 {
+			l.chunks = append(l.chunks, new([chunkLength]attachmentList))
+		}
+		added := l.at(len(l.indexes))
+		added.identity, added.attachments = id, added.single[:0]
+		l.indexes[id] = int32(len(l.indexes))
 	}
-	for head != 0 {
-		freed, next := l.getNode(head), l.getNode(head).next
-		*freed = listNode{next: l.firstFree}
-		l.firstFree = head
-		head = next
-	}
-	for i := len(attachments) - 1; i >= 0; i-- {
-		at := l.allocateNode()
-		*l.getNode(at) = listNode{attachments[i], head}
-		head = at
-	}
-	l.heads[id] = head
-}
-
-func (l *attachmentLists) allocateNode() position {
-	if free := l.firstFree; free != 0 {
-		l.firstFree = l.getNode(free).next
-		return free
-	}
-	if l.lastPosition++; int(l.lastPosition/chunkLength) == len(l.chunks) {
-		l.chunks = append(l.chunks, new([chunkLength]listNode))
-	}
-	return l.lastPosition
+	list := l.at(int(l.indexes[id]))
+	list.attachments = append(list.attachments[:0], attachments...)
 }

@@ -44,9 +44,7 @@ func (t *Table) RecordCertificate(holder Holder, expiryMs int64) {
 	t.certificates.mutex.Lock()
 	t.certificates.expiriesMs[holder] = max(t.certificates.expiriesMs[holder], expiryMs)
 	t.certificates.mutex.Unlock()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isChanged = true
+	t.isChanged.Store(true)
 }
 
 // RecordIssuance records a certificate that the controller with credentials has just issued to holder.

@@ -128,9 +128,7 @@ func (t *Table) Run(ctx context.Context, file File) {
 		startedAt := time.Now()
 		if err := t.save(ctx, file); err != nil {
 			file.Logger.Warn("cannot save when devices were last seen", "path", file.Path, "error", err)
-			t.mutex.Lock()
-			t.isChanged = true
-			t.mutex.Unlock()
+			t.isChanged.Store(true)
 			interval = maxSaveInterval
 			continue
 		}
@@ -140,19 +138,18 @@ func (t *Table) Run(ctx context.Context, file File) {
 
 // save pauses between pages until ctx ends, because 3 million devices would take a whole processor for 5 s.
 func (t *Table) save(ctx context.Context, file File) error {
+	if !t.isChanged.Swap(false) {
+		return nil
+	}
 	nowMs := t.readTimeMs()
 	header := fileHeader{Version: formatVersion, ClusterID: file.ClusterID, RouterSeenMs: map[ids.Router]int64{}}
 	t.mutex.Lock()
-	isChanged, identityCount := t.isChanged, len(t.devices.identities)
-	t.isChanged = false
+	identityCount := len(t.devices.indexes)
 	header.StartedAtMs = t.startedAtMs
 	for router, current := range t.feeds {
 		header.RouterSeenMs[router] = cmp.Or(current.endedAtMs, nowMs)
 	}
 	t.mutex.Unlock()
-	if !isChanged {
-		return nil
-	}
 	header.CertificateExpiriesMs = t.certificates.copyExpiries()
 	var content bytes.Buffer
 	compressor, _ := zstd.NewWriter(&content, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
@@ -175,11 +172,11 @@ func (t *Table) save(ctx context.Context, file File) error {
 func (t *Table) appendSaved(page []savedAttachment, start, end int, nowMs int64) []savedAttachment {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	for _, id := range t.devices.identities[start:end] {
-		for _, found := range t.devices.appendList(make([]attachment, 0, usualAttachmentCount), id) {
+	for index := start; index < end; index++ {
+		for _, found := range t.devices.at(index).attachments {
 			lastSeenMs, observedMs := found.readTimes(nowMs)
 			page = append(page, savedAttachment{
-				Identity: id, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
+				Identity: t.devices.at(index).identity, Router: found.feed.router, KeyPrefix: found.keyPrefix, IsHeld: found.isHeld(),
 				SourceAddress: found.sourceAddress.String(), Version: found.version.Value(),
 				SessionExpiryMs: found.sessionExpiryMs, LastSeenMs: lastSeenMs, ObservedMs: observedMs, CertificateExpiryMs: found.certificateExpiryMs,
 			})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unique"
 
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
@@ -75,7 +76,7 @@ type Table struct {
 	mismatches map[ids.Router]Refusal
 	// startedAtMs is when the records begin, or 0 before the first report.
 	startedAtMs int64
-	isChanged   bool
+	isChanged   atomic.Bool
 
 	certificates certificateTable
 }
@@ -83,7 +84,7 @@ type Table struct {
 // NewTable returns an empty Table.
 func NewTable(readTimeMs func() int64) *Table {
 	return &Table{
-		readTimeMs: readTimeMs, devices: attachmentLists{heads: map[ids.Identity]position{}},
+		readTimeMs: readTimeMs, devices: attachmentLists{indexes: map[ids.Identity]int32{}},
 		feeds: map[ids.Router]*feed{}, refusals: map[ids.Identity]Refusal{}, hosts: map[Host]int64{},
 		mismatches: map[ids.Router]Refusal{}, denials: map[string]map[string]int64{}, certificates: certificateTable{expiriesMs: map[Holder]int64{}},
 	}
@@ -96,7 +97,7 @@ func (t *Table) ApplyReport(snapshot *store.Snapshot, router ids.Router, report 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.startedAtMs = cmp.Or(t.startedAtMs, nowMs)
-	t.isChanged = true
+	t.isChanged.Store(true)
 	delete(t.mismatches, router)
 	current := t.feeds[router]
 	if current != nil && report.Full {
@@ -126,7 +127,7 @@ func sanitizeText(text string) string {
 
 // putAttachment keeps, for each key, the attachments that are held and the newest other one.
 func (t *Table) putAttachment(id ids.Identity, nowMs int64, added attachment) {
-	attachments := slices.DeleteFunc(t.devices.appendList(make([]attachment, 0, usualAttachmentCount), id), func(other attachment) bool {
+	attachments := slices.DeleteFunc(append(make([]attachment, 0, usualAttachmentCount), t.devices.find(id)...), func(other attachment) bool {
 		return other.keyPrefix == added.keyPrefix && other.feed.router == added.feed.router
 	})
 	attachments = append(attachments, added)
@@ -144,7 +145,7 @@ func (t *Table) putAttachment(id ids.Identity, nowMs int64, added attachment) {
 		hasEnded = true
 		return isSuperseded
 	})
-	t.devices.replaceList(id, attachments[:min(len(attachments), maxAttachmentCount)])
+	t.devices.replace(id, attachments[:min(len(attachments), maxAttachmentCount)])
 }
 
 // EndFeed records that router's control connection has ended, and was last heard silenceMs ago.
@@ -154,7 +155,7 @@ func (t *Table) EndFeed(router ids.Router, silenceMs int64) {
 	defer t.mutex.Unlock()
 	if current := t.feeds[router]; current != nil && current.endedAtMs == 0 {
 		current.endedAtMs = nowMs - silenceMs
-		t.isChanged = true
+		t.isChanged.Store(true)
 	}
 }
 
@@ -192,7 +193,7 @@ func (t *Table) ReadDevice(device *Device, identity *store.Identity, nowMs int64
 	*device = Device{Routers: device.Routers[:0]}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	attachments := t.devices.appendList(make([]attachment, 0, usualAttachmentCount), identity.ID)
+	attachments := t.devices.find(identity.ID)
 	var (
 		newest         *attachment
 		otherKeySeenMs int64

@@ -116,8 +116,8 @@ func TestInvalidReportsAreBounded(t *testing.T) {
 	}
 	f.report(1, false, newState(true, "\xff"+string(make([]byte, 1000)), 1<<60))
 	device := f.readDevice(1)
-	if len(f.devices.heads) != 1 || f.devices.lastPosition != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
-		t.Errorf("%d identities, %d attachments, device = %+v", len(f.devices.heads), f.devices.lastPosition, device)
+	if len(f.devices.indexes) != 1 || len(f.devices.find(1)) != maxAttachmentCount || len(device.SourceAddress) > 2*maxTextLength || device.LastSeenMs != f.nowMs {
+		t.Errorf("%d identities, %d attachments, device = %+v", len(f.devices.indexes), len(f.devices.find(1)), device)
 	}
 }
 
@@ -150,7 +150,7 @@ func TestRestartKeepsLastSeenAndClaimsNoDeviceOnline(t *testing.T) {
 		t.Fatal(err)
 	}
 	damaged.Load(file)
-	if len(foreign.devices.heads)+len(damaged.devices.heads) != 0 {
+	if len(foreign.devices.indexes)+len(damaged.devices.indexes) != 0 {
 		t.Error("the file of another cluster, or a damaged one, was loaded")
 	}
 }

@@ -106,20 +106,31 @@ func (t *DenialTable) Record(now clock.Instant, refused Access, denial Denial) {
 	}
 }
 
-// recordSubjects remembers the subjects that have no access at index.
-func (t *DenialTable) recordSubjects(now clock.Instant, index uint64, denials []*wirev1.Denial) {
+// recordDenials remembers the subjects that have no access at index, also for the next start.
+func (p *Pool) recordDenials(now clock.Instant, index uint64, denials []*wirev1.Denial) (hasNew bool) {
 	for _, denial := range denials {
-		subject := Access{Party: Party{Identity: ids.Identity(denial.IdentityId)}, Service: ids.Service(denial.ServiceId), Router: ids.Router(denial.RouterId)}
-		t.put(0, subject, denialEntry{Denial{index, denial.RouterId != 0}, denial.ValidKeyPrefix, now.Add(denialRetention)})
+		if saved := (&wirev1.SavedDenial{Index: index, Denial: denial}); p.Denials.recordSubject(now, saved) {
+			p.saveDenial(saved)
+			hasNew = true
+		}
 	}
+	return hasNew
 }
 
-func (t *DenialTable) put(source ids.Identity, key Access, entry denialEntry) {
-	if known, _ := t.entries.Get(key); entry.Index > known.Index && key != (Access{}) {
-		t.entries.Remove(key)
-		t.entries.Add(source, key, entry)
-		t.latestIndex = max(t.latestIndex, entry.Index)
+func (t *DenialTable) recordSubject(now clock.Instant, saved *wirev1.SavedDenial) (isNew bool) {
+	denial := saved.Denial
+	subject := Access{Party: Party{Identity: ids.Identity(denial.IdentityId)}, Service: ids.Service(denial.ServiceId), Router: ids.Router(denial.RouterId)}
+	return t.put(0, subject, denialEntry{Denial{saved.Index, denial.RouterId != 0}, denial.ValidKeyPrefix, now.Add(denialRetention)})
+}
+
+func (t *DenialTable) put(source ids.Identity, key Access, entry denialEntry) (isNew bool) {
+	if known, _ := t.entries.Get(key); entry.Index <= known.Index || key == (Access{}) {
+		return false
 	}
+	t.entries.Remove(key)
+	t.entries.Add(source, key, entry)
+	t.latestIndex = max(t.latestIndex, entry.Index)
+	return true
 }
 
 // Find returns the denial that overrides an allow of access from allowedIndex, if there is one.

@@ -33,7 +33,7 @@ func TestDenialOverridesOnlyOlderAllowsForItsRetention(t *testing.T) {
 func TestLiftedIdentityKeepsItsOtherKeysDenied(t *testing.T) {
 	table := newDenialTable()
 	oldKey, newKey := Access{Party: Party{1, 11}}, Access{Party: Party{1, 12}}
-	table.recordSubjects(0, 10, []*wirev1.Denial{{IdentityId: 1}})
+	table.recordSubject(0, &wirev1.SavedDenial{Index: 10, Denial: &wirev1.Denial{IdentityId: 1}})
 	expectDenied(t, &table, newKey, 9, true)
 	table.Lift(newKey, 12)
 	expectDenied(t, &table, newKey, 9, false)
@@ -42,7 +42,7 @@ func TestLiftedIdentityKeepsItsOtherKeysDenied(t *testing.T) {
 
 func TestFloodOfRefusalsEvictsNoOtherDenial(t *testing.T) {
 	table := newDenialTable()
-	table.recordSubjects(0, 10, []*wirev1.Denial{{IdentityId: 1}})
+	table.recordSubject(0, &wirev1.SavedDenial{Index: 10, Denial: &wirev1.Denial{IdentityId: 1}})
 	for service := range ids.Service(maxDenialCount + 10) {
 		table.Record(0, Access{Party: Party{2, 22}, Service: 1 + service}, Denial{Index: 11})
 	}

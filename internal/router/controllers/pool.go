@@ -108,6 +108,9 @@ func NewPool(now clock.Instant, environment *machine.Environment, options Option
 	}
 	p.subscription.timer.Fire = p.sendSubscription
 	p.Denials = newDenialTable()
+	for _, saved := range p.state.Denials {
+		p.Denials.recordSubject(now, saved)
+	}
 	p.endedBlocks = fairtable.New[ids.Identity, endedBlock, struct{}](maxEndedBlockCount)
 	p.RunPeriodically(now, protocol.HeartbeatInterval, p.sendHeartbeats)
 	return p

@@ -3,6 +3,7 @@ package controllers
 import (
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -305,5 +306,34 @@ func TestPastCongestionDoesNotHideADeath(t *testing.T) {
 	congested.isSilent = true
 	if w.runFor(2 * time.Second); congested.session.IsResponsive() {
 		t.Errorf("the controller is responsive after 2s of silence: timeout=%s", congested.session.detector.Timeout(w.now))
+	}
+}
+
+func TestDenialFromSecondControllerIsRememberedAcrossRestart(t *testing.T) {
+	w := newWorld(t)
+	directory := t.TempDir()
+	w.pool.path = filepath.Join(directory, stateFileName)
+	for index, changes := range []*wirev1.Changes{
+		{RevocationIndex: 11, Everything: true},
+		{RevocationIndex: 11, Identities: []uint32{7}, Denials: []*wirev1.Denial{{IdentityId: 7}}},
+		{RevocationIndex: 11, Identities: []uint32{7}, Denials: []*wirev1.Denial{{IdentityId: 7}}},
+	} {
+		w.controllers[index].status.Index, w.controllers[index].status.Changes = 11, changes
+		w.runFor(time.Second)
+	}
+	if err := w.pool.save(); err != nil || w.changeCount != 1 {
+		t.Fatalf("error=%v change_count=%d, expected the identity to be handled once", err, w.changeCount)
+	}
+	state, err := LoadStateStore(directory, &pki.Credentials{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	restarted := NewPool(w.now, &w.Environment, Options{Clock: clock.System{}, State: state, Handler: w})
+	for name, pool := range map[string]*Pool{"running": w.pool, "restarted": restarted} {
+		for allowedIndex, expected := range map[uint64]bool{10: true, 11: false} {
+			if _, isDenied := pool.Denials.Find(Access{Party: Party{Identity: 7}}, allowedIndex); isDenied != expected {
+				t.Errorf("%s: an allow at index=%d: denied=%t, expected %t", name, allowedIndex, isDenied, expected)
+			}
+		}
 	}
 }

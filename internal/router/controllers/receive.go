@@ -125,7 +125,9 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 	if changes == nil {
 		return
 	}
-	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex {
+	// The first controller to reach an index may have lacked the history to list its denials.
+	hasNewDenial := p.recordDenials(now, changes.RevocationIndex, changes.Denials)
+	if changes.RevocationIndex != 0 && changes.RevocationIndex <= heardIndex && !hasNewDenial {
 		changes.Denials = nil
 		changes.Everything = false
 		changes.Lost = nil
@@ -134,7 +136,6 @@ func (p *Pool) applyChanges(now clock.Instant, status *wirev1.Status) {
 		changes.Routers = nil
 	}
 	p.revocationIndex = max(p.revocationIndex, changes.RevocationIndex)
-	p.Denials.recordSubjects(now, changes.RevocationIndex, changes.Denials)
 	p.handler.HandleChanges(now, changes)
 }
 

@@ -26,8 +26,9 @@ import (
 const (
 	stateFormatVersion = 1
 	stateFileName      = "router-state"
-	// counterSaveInterval bounds the writes that disk counters alone cause.
+	// counterSaveInterval bounds the writes that disk counters and denials cause.
 	counterSaveInterval = 30 * time.Second
+	maxSavedDenialCount = 4096
 )
 
 // StateStore holds what a router remembers about its cluster: the epoch, its
@@ -179,6 +180,14 @@ func (s *StateStore) AcceptClusterEpoch(offered *wirev1.ClusterEpoch) (advanced 
 			offered.GetNumber(), offered.GetId(), known.Number, known.Id)
 	}
 	return false, nil
+}
+
+// saveDenial forgets the oldest denial at the limit.
+func (s *StateStore) saveDenial(denial *wirev1.SavedDenial) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state.Denials = append(s.state.Denials[max(0, len(s.state.Denials)+1-maxSavedDenialCount):], denial)
+	s.dirty = true
 }
 
 // FindDiskCounter returns the greatest counter heard from a controller, or nil.

@@ -191,8 +191,8 @@ func (c *ticketCache) handleReply(now clock.Instant, services []*service, reques
 		}
 	}
 	for _, cached := range services {
-		// A controller that is behind may not know the service yet. A later one has deleted it.
-		if !exists[cached.id] && reply.Index >= cached.index {
+		// A controller that is behind may not know the service yet, so the sweep asks again. A later one has deleted it.
+		if !exists[cached.id] && cached.index != 0 && reply.Index >= cached.index {
 			cached.expiryMs, cached.refreshMs = 0, math.MaxInt64
 		}
 	}

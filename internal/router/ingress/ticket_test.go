@@ -102,3 +102,14 @@ func TestLateReplyLeavesNoOutdatedTicket(t *testing.T) {
 		})
 	}
 }
+
+func TestPrefetchIsRepeatedAfterControllerLackedTheService(t *testing.T) {
+	s := newTicketSource(t)
+	s.ingress.storeConfirmation(s.now, s.client, 2, &wirev1.Confirmation{ServiceIds: []uint32{1}})
+	s.runFor(time.Millisecond)
+	s.deliver(&wirev1.ControllerMessage{RequestId: s.requests[0].RequestId, Body: &wirev1.ControllerMessage_Tickets{Tickets: &wirev1.TicketReply{Index: 1}}})
+	s.ingress.tickets.sweep(s.now)
+	if s.runFor(time.Millisecond); len(s.requests) != 2 {
+		t.Errorf("request_count=%d, expected 2", len(s.requests))
+	}
+}

@@ -32,7 +32,9 @@ type RouterState struct {
 	Config        *RouterConfig          `protobuf:"bytes,5,opt,name=config,proto3" json:"config,omitempty"`
 	DiskCounters  []*DiskCounter         `protobuf:"bytes,6,rep,name=disk_counters,json=diskCounters,proto3" json:"disk_counters,omitempty"`
 	// What the next start must report for the access log. It has has_crashed while the router runs.
-	Backlog       *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog *CircuitReport `protobuf:"bytes,40,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The latest that controllers have announced, oldest first.
+	Denials       []*SavedDenial `protobuf:"bytes,41,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,11 +118,71 @@ func (x *RouterState) GetBacklog() *CircuitReport {
 	return nil
 }
 
+func (x *RouterState) GetDenials() []*SavedDenial {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
+type SavedDenial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index at which the subject has no access.
+	Index         uint64  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Denial        *Denial `protobuf:"bytes,2,opt,name=denial,proto3" json:"denial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedDenial) Reset() {
+	*x = SavedDenial{}
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedDenial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedDenial) ProtoMessage() {}
+
+func (x *SavedDenial) ProtoReflect() protoreflect.Message {
+	mi := &file_holdfast_wire_v1_router_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedDenial.ProtoReflect.Descriptor instead.
+func (*SavedDenial) Descriptor() ([]byte, []int) {
+	return file_holdfast_wire_v1_router_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SavedDenial) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SavedDenial) GetDenial() *Denial {
+	if x != nil {
+		return x.Denial
+	}
+	return nil
+}
+
 var File_holdfast_wire_v1_router_state_proto protoreflect.FileDescriptor
 
 const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\n" +
-	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xec\x02\n" +
+	"#holdfast/wire/v1/router_state.proto\x12\x10holdfast.wire.v1\x1a\x1eholdfast/wire/v1/cluster.proto\x1a\x1eholdfast/wire/v1/control.proto\"\xa5\x03\n" +
 	"\vRouterState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -129,7 +191,11 @@ const file_holdfast_wire_v1_router_state_proto_rawDesc = "" +
 	"\rcluster_epoch\x18\x04 \x01(\v2\x1e.holdfast.wire.v1.ClusterEpochR\fclusterEpoch\x126\n" +
 	"\x06config\x18\x05 \x01(\v2\x1e.holdfast.wire.v1.RouterConfigR\x06config\x12B\n" +
 	"\rdisk_counters\x18\x06 \x03(\v2\x1d.holdfast.wire.v1.DiskCounterR\fdiskCounters\x129\n" +
-	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklogBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
+	"\abacklog\x18( \x01(\v2\x1f.holdfast.wire.v1.CircuitReportR\abacklog\x127\n" +
+	"\adenials\x18) \x03(\v2\x1d.holdfast.wire.v1.SavedDenialR\adenials\"U\n" +
+	"\vSavedDenial\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x120\n" +
+	"\x06denial\x18\x02 \x01(\v2\x18.holdfast.wire.v1.DenialR\x06denialBDZBgithub.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1;wirev1b\x06proto3"
 
 var (
 	file_holdfast_wire_v1_router_state_proto_rawDescOnce sync.Once
@@ -143,24 +209,28 @@ func file_holdfast_wire_v1_router_state_proto_rawDescGZIP() []byte {
 	return file_holdfast_wire_v1_router_state_proto_rawDescData
 }
 
-var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_holdfast_wire_v1_router_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_holdfast_wire_v1_router_state_proto_goTypes = []any{
 	(*RouterState)(nil),   // 0: holdfast.wire.v1.RouterState
-	(*ClusterEpoch)(nil),  // 1: holdfast.wire.v1.ClusterEpoch
-	(*RouterConfig)(nil),  // 2: holdfast.wire.v1.RouterConfig
-	(*DiskCounter)(nil),   // 3: holdfast.wire.v1.DiskCounter
-	(*CircuitReport)(nil), // 4: holdfast.wire.v1.CircuitReport
+	(*SavedDenial)(nil),   // 1: holdfast.wire.v1.SavedDenial
+	(*ClusterEpoch)(nil),  // 2: holdfast.wire.v1.ClusterEpoch
+	(*RouterConfig)(nil),  // 3: holdfast.wire.v1.RouterConfig
+	(*DiskCounter)(nil),   // 4: holdfast.wire.v1.DiskCounter
+	(*CircuitReport)(nil), // 5: holdfast.wire.v1.CircuitReport
+	(*Denial)(nil),        // 6: holdfast.wire.v1.Denial
 }
 var file_holdfast_wire_v1_router_state_proto_depIdxs = []int32{
-	1, // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
-	2, // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
-	3, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
-	4, // 3: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: holdfast.wire.v1.RouterState.cluster_epoch:type_name -> holdfast.wire.v1.ClusterEpoch
+	3, // 1: holdfast.wire.v1.RouterState.config:type_name -> holdfast.wire.v1.RouterConfig
+	4, // 2: holdfast.wire.v1.RouterState.disk_counters:type_name -> holdfast.wire.v1.DiskCounter
+	5, // 3: holdfast.wire.v1.RouterState.backlog:type_name -> holdfast.wire.v1.CircuitReport
+	1, // 4: holdfast.wire.v1.RouterState.denials:type_name -> holdfast.wire.v1.SavedDenial
+	6, // 5: holdfast.wire.v1.SavedDenial.denial:type_name -> holdfast.wire.v1.Denial
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_holdfast_wire_v1_router_state_proto_init() }
@@ -176,7 +246,7 @@ func file_holdfast_wire_v1_router_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_holdfast_wire_v1_router_state_proto_rawDesc), len(file_holdfast_wire_v1_router_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
