@@ -71,7 +71,7 @@ func (a *application) newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.processBackup("Restored", path, func(backup io.Reader) (consensus.BackupInfo, error) {
+			return a.processBackup("Restored from", path, func(backup io.Reader) (consensus.BackupInfo, error) {
 				return bootstrap.Restore(config, backup, lastEpoch)
 			})
 		},
@@ -92,7 +92,7 @@ func (a *application) processBackup(action, path string, process func(io.Reader)
 	defer file.Close()
 	info, err := process(file)
 	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", describeInput(path), err)
 	}
 	return a.printBackupInfo(action, path, info)
 }
@@ -110,5 +110,5 @@ func (a *application) printBackupInfo(action, path string, info consensus.Backup
 		document.TimeMs = info.Time.UnixMilli()
 		lastWrite = "last write at " + formatTime(document.TimeMs)
 	}
-	return a.writeSummary(document, "%s %s: cluster %s at index %d, %s.", action, path, info.ClusterID, info.Index, lastWrite)
+	return a.writeSummary(document, "%s %s: cluster %s at index %d, %s.", action, describeInput(path), info.ClusterID, info.Index, lastWrite)
 }

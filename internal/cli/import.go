@@ -37,7 +37,7 @@ func (a *application) newImportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			identities, err := manifest.ParseCSV(path, content)
+			identities, err := manifest.ParseCSV(describeInput(path), content)
 			if err != nil {
 				return asUsageError(err)
 			}

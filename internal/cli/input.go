@@ -29,6 +29,14 @@ func (a *application) openInput(path string) (io.ReadCloser, error) {
 	return file, asUsageError(err)
 }
 
+// describeInput names the source of openInput(path) in messages.
+func describeInput(path string) string {
+	if path == "-" {
+		return "standard input"
+	}
+	return path
+}
+
 // readInput reads all of openInput(path).
 func (a *application) readInput(path string) ([]byte, error) {
 	file, err := a.openInput(path)
@@ -38,7 +46,7 @@ func (a *application) readInput(path string) ([]byte, error) {
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, manifest.MaxFileSize+1))
 	if len(content) > manifest.MaxFileSize {
-		return nil, newUsageError("%s exceeds the limit of %d MiB", path, manifest.MaxFileSize>>20)
+		return nil, newUsageError("%s exceeds the limit of %d MiB", describeInput(path), manifest.MaxFileSize>>20)
 	}
 	return content, asUsageError(err)
 }
@@ -81,7 +89,7 @@ func (a *application) addManifestFile(merged *apiv1.Transaction, path string) er
 	if err != nil {
 		return err
 	}
-	transaction, err := manifest.Parse(path, content)
+	transaction, err := manifest.Parse(describeInput(path), content)
 	if err != nil {
 		return err
 	}
@@ -89,7 +97,7 @@ func (a *application) addManifestFile(merged *apiv1.Transaction, path string) er
 	merged.Puts = append(merged.Puts, transaction.Puts...)
 	merged.Assertions = append(merged.Assertions, transaction.Assertions...)
 	if count := countOperations(merged); count > store.MaxOperations {
-		return newUsageError("%s: the files have object_count=%d, above limit=%d", path, count, store.MaxOperations)
+		return newUsageError("%s: the files have object_count=%d, above limit=%d", describeInput(path), count, store.MaxOperations)
 	}
 	return nil
 }

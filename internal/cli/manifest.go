@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func (a *application) newDiffCommand() *cobra.Command {
 				err = a.writeResult(newListing(response.Index, changes, nil), nil)
 			}
 			if err == nil && failOnChange && len(changes) > 0 {
-				return fmt.Errorf("%d objects differ", len(changes))
+				return errors.New(formatCount(len(changes), "object differs", "objects differ"))
 			}
 			return err
 		}),
@@ -60,7 +61,8 @@ func (a *application) newValidateCommand() *cobra.Command {
 				return asUsageError(err)
 			}
 			counts := map[string]int{"object_count": len(transaction.Puts), "assertion_count": len(transaction.Assertions)}
-			return a.writeSummary(counts, "%d objects are valid and %d assertions hold.", len(transaction.Puts), len(transaction.Assertions))
+			return a.writeSummary(counts, "%s valid and %s.",
+				formatCount(len(transaction.Puts), "object is", "objects are"), formatCount(len(transaction.Assertions), "assertion holds", "assertions hold"))
 		},
 	}
 	addManifestFlag(command, &paths)
@@ -88,4 +90,11 @@ func (a *application) newExportCommand() *cobra.Command {
 	}
 	addLinearizableFlag(command, &request.Linearizable)
 	return command
+}
+
+func formatCount(count int, singular, plural string) string {
+	if count == 1 {
+		return "1 " + singular
+	}
+	return fmt.Sprintf("%d %s", count, plural)
 }
