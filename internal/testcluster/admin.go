@@ -12,6 +12,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/api/apierror"
 	"github.com/wirrin-logistics/holdfast/internal/controller/store"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/test/poll"
 )
 
 const (
@@ -24,14 +25,7 @@ const (
 var transientCodes = []apierror.Code{apierror.NoQuorum, apierror.OutcomeUnknown, apierror.NotReady, apierror.StaleReplica}
 
 // WaitUntil polls condition, and fails the test after WaitTimeout.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(WaitTimeout); !condition(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout=%s waiting until %s", WaitTimeout, description)
-		}
-	}
-}
+var WaitUntil = poll.Schedule{Timeout: WaitTimeout, Interval: pollInterval}.RequireCondition
 
 // WaitUntil calls the function WaitUntil with the cluster's test.
 func (c *Cluster) WaitUntil(description string, condition func() bool) {

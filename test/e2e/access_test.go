@@ -59,7 +59,7 @@ func TestExplainAndBlockWithoutQuorum(t *testing.T) {
 	c.startNodes(lost...)
 	waitUntil(t, convergenceTimeout, "the block is committed", func() error {
 		result := c.runAsAdmin("get", "identity", "scanner", "--linearizable")
-		return checkCondition(strings.Contains(result.stdout, `"blocked": true`), "%s%s", result.stdout, result.stderr)
+		return checkCondition(strings.Contains(result.Stdout, `"blocked": true`), "%s%s", result.Stdout, result.Stderr)
 	})
 	c.waitForQuorum(c.Controllers...)
 	requireBlocked(c.Controllers)

@@ -27,7 +27,7 @@ func (c *cluster) waitForOnlineTerminators(expectedCount int) {
 	c.t.Helper()
 	waitUntil(c.t, convergenceTimeout, "the terminators are announced", func() error {
 		for _, controller := range c.Controllers {
-			listed := c.runAsAdmin("get", "terminators", "--controller", controller.API).stdout
+			listed := c.runAsAdmin("get", "terminators", "--controller", controller.API).Stdout
 			if err := checkCondition(strings.Count(listed, `"online": true`) == expectedCount, "expected %d online: %s", expectedCount, listed); err != nil {
 				return err
 			}
@@ -100,7 +100,7 @@ func TestPingShowsPathAndDrainAvoidsRouter(t *testing.T) {
 			t.Fatalf("path = %v uses the drained router", path)
 		}
 	}
-	c.findNode(drained).stop()
+	c.findNode(drained).Stop()
 	stream.requireProgress("the stream flows after the drained router stops")
 	c.runAsAdmin("router", "undrain", drained).requireExit(0)
 	c.runAsAdmin("get", "router", drained).requireOutput(`"draining": false`)

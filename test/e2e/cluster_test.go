@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/wirrin-logistics/holdfast/internal/cli/dev"
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 // baseManifest lets scanner dial wms and server bind it. visitor may do neither.
@@ -41,30 +41,16 @@ identities: {names: [server]}
 services: {any_of: [warehouse]}
 `
 
-// node is an entry of cluster.json.
-type node struct {
-	Name          string   `json:"name"`
-	Region        string   `json:"region"`
-	API           string   `json:"api"`
-	Metrics       string   `json:"metrics"`
-	Transit       bool     `json:"transit"`
-	DataDirectory string   `json:"data_dir"`
-	PID           int      `json:"pid"`
-	Command       []string `json:"command"`
-	*process      `json:"-"`
-}
+type node = launcher.Node
 
 // cluster is a set of running nodes and the identity files enrolled in it.
 type cluster struct {
-	AdminIdentity string  `json:"admin_identity"`
-	CAFile        string  `json:"ca_file"`
-	Controllers   []*node `json:"controllers"`
-	Routers       []*node `json:"routers"`
+	launcher.DevCluster
 
 	t                *testing.T
 	directory        string
 	ports            *dev.PortBlock
-	supervisor       *process
+	supervisor       *launcher.Process
 	hasRestartedNode bool
 }
 
@@ -85,19 +71,7 @@ func startDevCluster(t *testing.T, flags ...string) *cluster {
 	t.Helper()
 	c := newCluster(t)
 	c.supervisor = c.startBackground("dev", append([]string{"dev", "--dir", c.directory}, flags...)...)
-	waitUntil(t, 2*convergenceTimeout, "cluster.json exists", func() error {
-		if !c.supervisor.isRunning() {
-			t.Fatal("holdfast dev exited")
-		}
-		_, err := os.Stat(c.resolvePath("cluster.json"))
-		return err
-	})
-	requireNoError(t, json.Unmarshal([]byte(c.readFile("cluster.json")), c))
-	for _, node := range slices.Concat(c.Controllers, c.Routers) {
-		handle, err := os.FindProcess(node.PID)
-		requireNoError(t, err)
-		node.process = &process{handle: handle}
-	}
+	c.DevCluster = launcher.WaitForDevCluster(t, c.supervisor, c.directory)
 	c.applyBaseManifest()
 	return c
 }
@@ -142,7 +116,7 @@ func (c *cluster) writeFile(pattern, content string) string {
 	return file.Name()
 }
 
-func (c *cluster) startBackground(logName string, arguments ...string) *process {
+func (c *cluster) startBackground(logName string, arguments ...string) *launcher.Process {
 	c.t.Helper()
 	return startProcess(c.t, c.resolvePath("logs/"+logName+".log"), append([]string{binaryPath}, arguments...)...)
 }
@@ -162,25 +136,25 @@ func (c *cluster) startNodes(nodes ...*node) {
 	c.t.Helper()
 	c.hasRestartedNode = true
 	for _, node := range nodes {
-		node.process = startProcess(c.t, c.resolvePath("logs/"+node.Name+".log"), node.Command...)
+		node.Process = startProcess(c.t, c.resolvePath("logs/"+node.Name+".log"), node.Command...)
 	}
 }
 
 func killNodes(nodes ...*node) {
 	for _, node := range nodes {
-		node.kill()
+		node.Kill()
 	}
 }
 
 func pauseNodes(nodes ...*node) {
 	for _, node := range nodes {
-		node.pause()
+		node.Pause()
 	}
 }
 
 func resumeNodes(nodes ...*node) {
 	for _, node := range nodes {
-		node.resume()
+		node.Resume()
 	}
 }
 
@@ -201,7 +175,7 @@ func (c *cluster) runWithIdentity(identityFile string, arguments []string) comma
 		flags = append(flags, "-o", "json")
 	}
 	result := runHoldfast(c.t, append(flags, arguments...)...)
-	result.isClusterIntact = c.supervisor != nil && !c.hasRestartedNode && !slices.ContainsFunc(c.Controllers, func(each *node) bool { return each.wasInterrupted.Load() })
+	result.isClusterIntact = c.supervisor != nil && !c.hasRestartedNode && !slices.ContainsFunc(c.Controllers, func(each *node) bool { return each.WasInterrupted() })
 	return result
 }
 

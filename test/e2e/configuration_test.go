@@ -69,7 +69,7 @@ func TestConfigurationCommands(t *testing.T) {
 	runHoldfast(t, "validate", "-f", c.writeFile("*.yaml", baseManifest+openPolicy+denyAssertion)).requireExit(exitInvalidArgument).requireOutput("visitors-stay-out")
 
 	t.Log("an export applies without change, and prune removes what it omits")
-	exported := c.writeFile("*.yaml", runHoldfast(t, "export", "--identity", c.AdminIdentity).requireExit(0).stdout)
+	exported := c.writeFile("*.yaml", runHoldfast(t, "export", "--identity", c.AdminIdentity).requireExit(0).Stdout)
 	c.runAsAdmin("diff", "-f", exported, "--prune", "--exit-code").requireExit(0)
 	c.runAsAdmin("diff", "-f", c.writeFile("*.json", string(decodeOutput[json.RawMessage](c.runAsAdmin("export")))), "--prune", "--exit-code").requireExit(0)
 	c.createService("unmanaged").requireExit(0)
@@ -91,15 +91,15 @@ func TestStaleControllerRefusesClientThatHasSeenMore(t *testing.T) {
 	c := startDevCluster(t)
 	c.waitForQuorum(c.Controllers...)
 	stale, majority := c.Controllers[4], c.Controllers[:4]
-	stale.kill()
+	stale.Kill()
 	c.waitForQuorum(majority...)
 	c.createService("newer").requireExit(0)
 	killNodes(majority...)
 	c.startNodes(stale)
 	waitUntil(t, convergenceTimeout, "the stale controller refuses the read", func() error {
 		result := c.runAsAdmin("get", "services")
-		if result.exitCode == 0 {
-			t.Fatalf("a read went back to an earlier index: %s", result.stdout)
+		if result.ExitCode == 0 {
+			t.Fatalf("a read went back to an earlier index: %s", result.Stdout)
 		}
 		return result.checkExit(exitStaleReplica)
 	})

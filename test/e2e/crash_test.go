@@ -40,9 +40,9 @@ func TestKilledTunnelResetsItsTCPPeer(t *testing.T) {
 	}
 
 	// A paused process cannot forward the other one's failure.
-	proxy.pause()
-	host.kill()
-	proxy.kill()
+	proxy.Pause()
+	host.Kill()
+	proxy.Kill()
 	for name, conn := range map[string]net.Conn{"client": client, "server": server} {
 		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("%s read error = %v, expected ECONNRESET", name, err)

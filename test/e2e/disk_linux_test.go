@@ -33,7 +33,7 @@ func TestFullDiskDamagesNoFileOfAnyNode(t *testing.T) {
 	c := startDevCluster(t, "--controllers", "1")
 	service := c.startEchoService()
 	readEvents := func(eventType string) string {
-		return c.runAsAdmin("audit", "--type", eventType, "--since", "1h", "--no-follow").stdout
+		return c.runAsAdmin("audit", "--type", eventType, "--since", "1h", "--no-follow").Stdout
 	}
 	var stored []string
 	waitUntil(t, convergenceTimeout, "a circuit is logged", func() error {
@@ -42,7 +42,7 @@ func TestFullDiskDamagesNoFileOfAnyNode(t *testing.T) {
 	})
 	nodes := slices.Concat(c.Routers, c.Controllers)
 	for _, each := range nodes {
-		requireNoError(t, unix.Prlimit(each.handle.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
+		requireNoError(t, unix.Prlimit(each.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	}
 	before := measureFiles(nodes)
 
@@ -53,7 +53,7 @@ func TestFullDiskDamagesNoFileOfAnyNode(t *testing.T) {
 	c.runAsAdmin("block", "visitor")
 	waitForEcho(t, service.proxyAddress)
 	for _, each := range nodes {
-		each.stop()
+		each.Stop()
 	}
 	after := measureFiles(nodes)
 	for path, size := range before {

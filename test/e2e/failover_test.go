@@ -38,13 +38,13 @@ func TestStreamSurvivesLossOfOwnerPathAndBackupPath(t *testing.T) {
 	stream := startStream(t, c.startEchoService().proxyAddress)
 	original := c.waitForTransitCircuit()
 
-	c.findNode(original.Owner).pause()
+	c.findNode(original.Owner).Pause()
 	current := c.waitForCircuit("another controller owns the circuit", func(circuit listItem) bool {
 		return circuit.ID == original.ID && circuit.Owner != original.Owner && circuit.Epoch > original.Epoch
 	})
 	for range 2 {
 		failedTransit := current.Path[1]
-		c.findNode(failedTransit).kill()
+		c.findNode(failedTransit).Kill()
 		stream.requireProgress("the stream flows without " + failedTransit)
 		current = c.waitForCircuit("the path avoids "+failedTransit, func(circuit listItem) bool {
 			return circuit.ID == original.ID && !slices.Contains(circuit.Path, failedTransit)
@@ -56,7 +56,7 @@ func TestStreamSurvivesLossOfOwnerPathAndBackupPath(t *testing.T) {
 	// command would be the old owner's.
 	const obeyedMetric = `holdfast_router_circuit_events_total{event="command_obeyed"}`
 	obeyedCount := readMetric(t, c.findNode("edge-1"), obeyedMetric)
-	c.findNode(original.Owner).resume()
+	c.findNode(original.Owner).Resume()
 	c.waitForQuorum(c.findNode(original.Owner))
 	for range 10 {
 		stream.requireProgress("the stream flows beside the old owner")
@@ -92,7 +92,7 @@ func TestStreamSurvivesTransitCrashWithNoController(t *testing.T) {
 	circuit := c.waitForTransitCircuit()
 	killNodes(c.Controllers...)
 	stream.requireProgress("the stream flows with no controller")
-	c.findNode(circuit.Path[1]).kill()
+	c.findNode(circuit.Path[1]).Kill()
 	stream.requireProgress("the stream flows on its backup path")
 }
 
@@ -110,7 +110,7 @@ func TestProxyConnectsWithEveryControllerPaused(t *testing.T) {
 		return checkCondition(count == "0", "controller count = %s", count)
 	})
 	connects.requireProgress("connections open with no controller")
-	c.findNode(circuit.Path[1]).kill()
+	c.findNode(circuit.Path[1]).Kill()
 	connects.requireProgress("connections open without their transit router")
 }
 
@@ -129,22 +129,22 @@ func TestHostingRecoversWithoutQuorum(t *testing.T) {
 	hostingRouter := c.findNode("edge-2")
 
 	t.Log("restart the hosting router with an intact data directory")
-	hostingRouter.kill()
+	hostingRouter.Kill()
 	requireOutage()
 	c.startNodes(hostingRouter)
 	waitForEcho(t, service.proxyAddress)
 
 	t.Log("restart the hosting router with an empty data directory, and the host")
-	hostingRouter.kill()
-	service.host.kill()
+	hostingRouter.Kill()
+	service.host.Kill()
 	requireNoError(t, os.RemoveAll(hostingRouter.DataDirectory))
 	c.startNodes(hostingRouter)
 	host := c.startHost(service.target, "--router", "edge-2")
 	waitForEcho(t, service.proxyAddress)
 
 	t.Log("move the host to another router")
-	host.kill()
-	hostingRouter.kill()
+	host.Kill()
+	hostingRouter.Kill()
 	c.startHost(service.target, "--router", "edge-3")
 	waitForEcho(t, service.proxyAddress)
 }
@@ -159,12 +159,12 @@ func TestStreamResumesAfterIngressAndEgressCrash(t *testing.T) {
 	c.waitForQuorum(c.Controllers...)
 	killNodes(c.Controllers[:3]...)
 
-	c.findNode(circuit.Path[len(circuit.Path)-1]).kill()
+	c.findNode(circuit.Path[len(circuit.Path)-1]).Kill()
 	stream.requireProgress("the stream flows without its egress")
-	c.findNode("edge-1").pause()
+	c.findNode("edge-1").Pause()
 	stream.requireProgress("the stream flows without its ingress")
 
-	host.kill()
+	host.Kill()
 	stream.requireFailure(2*convergenceTimeout, "the stream ends with its host")
 	if err := context.Cause(stream.failure); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("stream error = %v, expected ECONNRESET", err)

@@ -59,9 +59,9 @@ func (c *cluster) waitForCause(identity, expected string, substrings ...string) 
 	waitUntil(c.t, convergenceTimeout, fmt.Sprintf("the cause for %s is %q", identity, expected), func() error {
 		result := c.runAs("desk", "explain", identity, "wms")
 		found := decodeOutput[diagnosisDocument](result)
-		hasSubstrings := !slices.ContainsFunc(substrings, func(substring string) bool { return !strings.Contains(result.stdout, substring) })
+		hasSubstrings := !slices.ContainsFunc(substrings, func(substring string) bool { return !strings.Contains(result.Stdout, substring) })
 		isConsistent := found.Connectable == (expected == "") && found.Connectable == (found.NextStep == "")
-		return checkCondition(found.Cause == expected && isConsistent && hasSubstrings, "explanation = %s, expected %q", result.stdout, substrings)
+		return checkCondition(found.Cause == expected && isConsistent && hasSubstrings, "explanation = %s, expected %q", result.Stdout, substrings)
 	})
 }
 
@@ -69,12 +69,12 @@ func (c *cluster) waitForCause(identity, expected string, substrings ...string) 
 func (c *cluster) searchAudit(flags ...string) (events []auditDocument, warnings string) {
 	c.t.Helper()
 	result := runHoldfast(c.t, append([]string{"audit", "--identity", c.resolveIdentity("desk"), "--no-follow"}, flags...)...).requireExit(0)
-	for line := range strings.Lines(result.stdout) {
+	for line := range strings.Lines(result.Stdout) {
 		var event auditDocument
 		requireNoError(c.t, json.Unmarshal([]byte(line), &event))
 		events = append(events, event)
 	}
-	return events, result.stderr
+	return events, result.Stderr
 }
 
 func startHelpdeskCluster(t *testing.T) *cluster {
@@ -117,12 +117,12 @@ func TestHelpdeskFindsEachCauseWithoutQuorum(t *testing.T) {
 	// A proxy that has had no connection is online too.
 	roamer := c.startBackground("roamer", "proxy", "--identity", c.resolveIdentity("roamer"), "--service", "wms", "--listen", c.ports.NextAddress())
 	c.waitForCause("roamer", "")
-	roamer.kill()
+	roamer.Kill()
 	c.waitForCause("roamer", "offline", "last seen")
 	c.runAs("desk", "block", "roamer").requireExit(0)
 	c.waitForCause("roamer", "blocked")
 
-	service.host.kill()
+	service.host.Kill()
 	c.waitForCause("scanner", "host_down", "host server is down")
 	c.startHost(service.target, "--router", "edge-2")
 	c.waitForCause("scanner", "")
@@ -139,7 +139,7 @@ func TestHelpdeskFindsEachCauseWithoutQuorum(t *testing.T) {
 	c.startNodes(transits...)
 	c.waitForCause("scanner", "")
 
-	c.findNode("edge-1").kill()
+	c.findNode("edge-1").Kill()
 	c.waitForCause("scanner", "site_cut_off", "router edge-1 is offline", `"online": false`)
 }
 
@@ -181,20 +181,20 @@ func TestAccessLogHasEachCircuitOnceAcrossTakeoverAndOutage(t *testing.T) {
 	owner := c.findNode(waitForLog("the first circuits are logged")[0].Controller)
 
 	// A power loss takes what the owner has acknowledged and not synced.
-	owner.kill()
+	owner.Kill()
 	requireNoError(t, os.RemoveAll(filepath.Join(owner.DataDirectory, "access-log")))
 	c.startNodes(owner)
 	owner = c.findNode(waitForLog("the ingress has repeated the first circuits")[0].Controller)
 	c.waitForQuorum(c.Controllers...)
 
 	// A paused owner acknowledges nothing, and logs its backlog after its successor has.
-	owner.pause()
+	owner.Pause()
 	runRound()
 	waitUntil(t, convergenceTimeout, "another controller owns the circuits", func() error {
 		circuits := c.listItems("circuits")
 		return checkCondition(len(circuits) > 0 && circuits[0].Owner != owner.Name, "circuits = %v", circuits)
 	})
-	owner.resume()
+	owner.Resume()
 	waitForLog("the circuits of the takeover are logged")
 
 	killNodes(c.Controllers...)

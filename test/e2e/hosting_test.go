@@ -136,7 +136,7 @@ func TestTerminatedHostDrains(t *testing.T) {
 		requireNoError(t, err)
 	}
 	exchange()
-	requireNoError(t, service.host.handle.Signal(syscall.SIGTERM))
+	requireNoError(t, service.host.Signal(syscall.SIGTERM))
 	c.waitForOnlineTerminators(0)
 	exchange()
 
@@ -145,7 +145,7 @@ func TestTerminatedHostDrains(t *testing.T) {
 	if rest, err := io.ReadAll(conn); err != nil || string(rest) != "last" {
 		t.Errorf("ReadAll = %q, %v; expected the last echo and EOF", rest, err)
 	}
-	if !service.host.waitForExit() {
+	if !service.host.WaitForExit() {
 		t.Error("the host still runs after its last connection has ended")
 	}
 }

@@ -24,17 +24,17 @@ func TestLoginsStopAtLeaseEndAcrossRestart(t *testing.T) {
 	c.runAs("scanner", "login").requireExit(0)
 
 	time.Sleep(time.Until(isolationTime.Add(shortLimit / 4)))
-	survivor.kill()
+	survivor.Kill()
 	c.startNodes(survivor)
 	waitUntil(t, shortLimit/2, "the restarted survivor resumes its lease", func() error { return c.runAs("scanner", "login").checkExit(0) })
 
 	time.Sleep(time.Until(isolationTime.Add(shortLimit)))
 	c.runAs("scanner", "login").requireExit(exitLeaseExpired)
-	survivor.kill()
+	survivor.Kill()
 	c.startNodes(survivor)
 	waitUntil(t, convergenceTimeout, "the restarted survivor refuses logins", func() error {
 		result := c.runAs("scanner", "login")
-		if result.exitCode == 0 {
+		if result.ExitCode == 0 {
 			t.Fatal("a restart renewed the lease")
 		}
 		return result.checkExit(exitLeaseExpired)
@@ -82,7 +82,7 @@ services: {names: [wms]}
 	}
 	c.waitForQuorum(c.Controllers...)
 	stale, majority := c.Controllers[4], c.Controllers[:4]
-	stale.kill()
+	stale.Kill()
 	c.waitForQuorum(majority...)
 	c.runAsAdmin("delete", "identity", "stolen").requireExit(0)
 	c.runAsAdmin("delete", "policy", "contractor-dials-wms").requireExit(0)

@@ -29,12 +29,12 @@ func (c *cluster) waitForVoters(voterCount int) (status statusDocument) {
 	waitUntil(c.t, convergenceTimeout, fmt.Sprintf("%d voters are ready", voterCount), func() error {
 		result := c.runAsAdmin("cluster", "status")
 		status = statusDocument{}
-		_ = json.Unmarshal([]byte(result.stdout), &status)
+		_ = json.Unmarshal([]byte(result.Stdout), &status)
 		healthy := status.Quorum && len(status.Members) == voterCount && status.FailureTolerance == (voterCount-1)/2
 		for _, member := range status.Members {
 			healthy = healthy && member.Voter && member.Ready
 		}
-		return checkCondition(healthy, "status = %s%s", result.stdout, result.stderr)
+		return checkCondition(healthy, "status = %s%s", result.Stdout, result.Stderr)
 	})
 	return status
 }
@@ -99,7 +99,7 @@ func TestRollingRestartFailsNoConnect(t *testing.T) {
 		workloads = append(workloads, startWorkload(t, func(uint64) error { return checkEcho(service.proxyAddress) }))
 	}
 	for _, controller := range c.Controllers {
-		controller.stop()
+		controller.Stop()
 		workloads[1].requireProgress("connects succeed without " + controller.Name)
 		c.startNodes(controller)
 		c.waitForVoters(5)
@@ -117,7 +117,7 @@ func TestMembershipChanges(t *testing.T) {
 
 	t.Log("a member with an empty disk rejoins")
 	wiped := c.Controllers[1]
-	wiped.kill()
+	wiped.Kill()
 	requireNoError(t, os.RemoveAll(wiped.DataDirectory))
 	c.startNodes(wiped)
 	c.waitForVoters(5)
@@ -148,7 +148,7 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 	recoverCluster := func(flags ...string) commandResult {
 		return runHoldfast(t, append([]string{"cluster", "recover", "--data-dir", survivors[0].DataDirectory, "--survivors", "c4,c5"}, flags...)...)
 	}
-	if recoverCluster("--confirm").exitCode == 0 {
+	if recoverCluster("--confirm").ExitCode == 0 {
 		t.Fatal("a recovery succeeded while a leader was reachable")
 	}
 
@@ -173,7 +173,7 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 	c.startNodes(lost...)
 	for range 10 {
 		for _, old := range lost {
-			if c.createService("split-brain", "--controller", old.API).exitCode == 0 {
+			if c.createService("split-brain", "--controller", old.API).ExitCode == 0 {
 				t.Fatalf("%s accepted a write in the old epoch", old.Name)
 			}
 		}
@@ -197,7 +197,7 @@ func TestForcedRecoveryAndReturnToFiveMembers(t *testing.T) {
 	waitForEcho(t, service.proxyAddress)
 
 	t.Log("an identity file has learned the new members at its last login")
-	lost[0].kill()
+	lost[0].Kill()
 	c.runAs("visitor", "login").requireExit(0)
 	stream.requireProgress("the stream survived the recovery")
 }
@@ -214,14 +214,14 @@ func TestBackupWithoutQuorumAndRestore(t *testing.T) {
 	runHoldfast(t, "backup", "verify", backupFile).requireExit(0)
 	corrupt := []byte(c.readFile("backup"))
 	corrupt[len(corrupt)/2] ^= 1
-	if runHoldfast(t, "backup", "verify", c.writeFile("corrupt-*", string(corrupt))).exitCode == 0 {
+	if runHoldfast(t, "backup", "verify", c.writeFile("corrupt-*", string(corrupt))).ExitCode == 0 {
 		t.Error("a corrupt backup was verified")
 	}
 
 	killNodes(c.Controllers...)
 	restored := c.Controllers[0]
 	restore := []string{"restore", "-f", backupFile, "--config", c.resolvePath("c1/controller.yaml"), "--confirm"}
-	if runHoldfast(t, restore...).exitCode == 0 {
+	if runHoldfast(t, restore...).ExitCode == 0 {
 		t.Fatal("a restore overwrote a data directory")
 	}
 	requireNoError(t, os.RemoveAll(restored.DataDirectory))

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 const namespaceVariable = "HOLDFAST_TEST_IN_NAMESPACE"
@@ -68,7 +70,7 @@ func (c *cluster) newMachine(name string, parent *machine, subnet, resolvConf st
 	requireNoError(c.t, os.Chmod(m.resolvConfPath, 0o644))
 	holder := startProcess(c.t, c.resolvePath("logs/"+name+".log"), "unshare", "--net", "--mount", "sh", "-ec",
 		`mount --bind "$0" /etc/resolv.conf; echo ready; exec sleep 3600`, m.resolvConfPath)
-	m.pid = strconv.Itoa(holder.handle.Pid)
+	m.pid = strconv.Itoa(holder.PID())
 	c.waitForLog(name, "ready")
 	link := fmt.Sprintf("ip link add name %s type veth peer name eth0 netns %s; ip address add %s.1/24 dev %[1]s; ip link set %[1]s up", name, m.pid, subnet)
 	if parent == nil {
@@ -101,7 +103,7 @@ func (m *machine) newCommand(ctx context.Context, script string) *exec.Cmd {
 
 // run returns the output of a script that runs in the cluster's directory.
 func (m *machine) run(script string) (string, error) {
-	ctx, cancel := context.WithTimeout(m.c.t.Context(), commandTimeout)
+	ctx, cancel := context.WithTimeout(m.c.t.Context(), launcher.CommandTimeout)
 	defer cancel()
 	output, err := m.newCommand(ctx, script).CombinedOutput()
 	if err != nil {
@@ -126,7 +128,7 @@ func (m *machine) checkOutput(script, substring string) error {
 	return checkCondition(strings.Contains(output, substring), "%s on %s: output lacks %q:\n%s", script, m.name, substring, output)
 }
 
-func (m *machine) start(logName string, arguments ...string) *process {
+func (m *machine) start(logName string, arguments ...string) *launcher.Process {
 	m.c.t.Helper()
 	return startProcess(m.c.t, m.c.resolvePath("logs/"+logName+".log"), m.wrapCommand(arguments...)...)
 }

@@ -144,11 +144,11 @@ func TestUnmodifiedProgramsSurviveSilentRouterWithoutQuorum(t *testing.T) {
 			return errors.New("no circuit to lan crosses a transit router")
 		})
 		router := s.findNode(circuit.Path[[]int{0, 1, len(circuit.Path) - 1}[position]])
-		router.pause()
+		router.Pause()
 		pausedAt := time.Now()
 		requireNoError(t, errors.Join(s.checkPrograms(), checkSessions()))
 		t.Logf("every program worked %s after its %s %s fell silent", time.Since(pausedAt).Round(time.Millisecond), role, router.Name)
-		router.resume()
+		router.Resume()
 		// The next fault must be the only one.
 		s.waitForLinks()
 	}
@@ -160,7 +160,7 @@ func (s *site) waitForLinks() {
 	s.t.Helper()
 	waitUntil(s.t, convergenceTimeout, "every router is connected", func() error {
 		const linkCount, terminatorCount = 4*2 + 1, 3 * 2
-		links, terminators := s.runAsAdmin("get", "links").stdout, s.runAsAdmin("get", "terminators").stdout
+		links, terminators := s.runAsAdmin("get", "links").Stdout, s.runAsAdmin("get", "terminators").Stdout
 		isComplete := strings.Count(links, `"up": true`) == linkCount && strings.Count(terminators, `"online": true`) == terminatorCount
 		return checkCondition(isComplete, "links = %s, terminators = %s", links, terminators)
 	})

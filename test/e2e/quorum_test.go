@@ -13,8 +13,8 @@ const refusalLimit = time.Second
 func (r commandResult) requireNoQuorum() {
 	r.t.Helper()
 	r.requireExit(exitNoQuorum).requireOutput("NO_QUORUM")
-	if r.duration >= refusalLimit {
-		r.t.Errorf("holdfast %v: refused after %s, expected under %s", r.arguments, r.duration, refusalLimit)
+	if r.Duration >= refusalLimit {
+		r.t.Errorf("holdfast %v: refused after %s, expected under %s", r.arguments, r.Duration, refusalLimit)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 // clusterIP lies inside the subnet that the service "lan" covers.
@@ -135,7 +137,7 @@ func (s *site) startCluster() {
 	}
 }
 
-func (s *site) startTunnel(logName string, flags ...string) *process {
+func (s *site) startTunnel(logName string, flags ...string) *launcher.Process {
 	s.t.Helper()
 	tunnel := s.laptop.start(logName, append([]string{binaryPath, "tunnel", "--identity", s.resolveIdentity("scanner")}, flags...)...)
 	s.waitForLog(logName, "intercepting")
@@ -144,7 +146,7 @@ func (s *site) startTunnel(logName string, flags ...string) *process {
 
 func (s *site) removeTunnel() { s.laptop.require(binaryPath + " tunnel --remove") }
 
-func (s *site) startSiteHost(flags ...string) *process {
+func (s *site) startSiteHost(flags ...string) *launcher.Process {
 	s.t.Helper()
 	host := s.warehouse.start("host", append([]string{binaryPath, "host", "--identity", s.resolveIdentity("server"), "--service", "lan", "--forward"}, flags...)...)
 	s.waitForLog("host", "hosting service=lan")
@@ -191,7 +193,7 @@ func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
 	requireNoError(t, os.WriteFile(s.laptop.resolvConfPath, []byte(laptopResolvConf), 0))
 	waitUntil(t, convergenceTimeout, "names resolve after resolv.conf was rewritten", func() error { return s.laptop.checkOutput("getent hosts new.example", "198.1") })
 	cachedAddress := strings.Fields(s.laptop.require("getent hosts new.example"))[0]
-	tunnel.kill()
+	tunnel.Kill()
 	waitUntil(t, convergenceTimeout, "the killed tunnel has left resolv.conf as it was", func() error {
 		return checkCondition(s.laptop.require("cat /etc/resolv.conf") == laptopResolvConf, "resolv.conf differs")
 	})
@@ -204,8 +206,8 @@ func TestTunnelFollowsPolicyAndLeavesNothingBehind(t *testing.T) {
 	tunnel = s.startTunnel("restarted", "--dns-listen", "127.0.0.1:5353")
 	requireNoError(t, s.checkPrinting(s.laptop, cachedAddress))
 	requireNoError(t, s.laptop.checkOutput("getent hosts new.example", "192.0.2.80"))
-	tunnel.stop()
-	s.startTunnel("stopped").stop()
+	tunnel.Stop()
+	s.startTunnel("stopped").Stop()
 	s.removeTunnel()
 	if actual := s.describeNetwork(); actual != original {
 		t.Errorf("network = %s\nexpected %s", actual, original)
@@ -236,7 +238,7 @@ func TestSiteBehindHTTPProxy(t *testing.T) {
 	for _, router := range []string{"edge-1", "site-12"} {
 		tunnel := s.startTunnel("tunnel-"+router, "--router", router)
 		waitUntil(t, convergenceTimeout, "a job is printed through "+router, func() error { return s.checkPrinting(s.laptop, "label.site12.example") })
-		tunnel.stop()
+		tunnel.Stop()
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 // connectTimeout bounds one connect, from the TCP dial to the echoed reply.
@@ -37,7 +39,7 @@ func startEchoServer(t *testing.T, address string) net.Listener {
 }
 
 // startHost hosts target as wms.
-func (c *cluster) startHost(target string, flags ...string) *process {
+func (c *cluster) startHost(target string, flags ...string) *launcher.Process {
 	c.t.Helper()
 	return c.startBackground("host", append([]string{"host", "--identity", c.resolveIdentity("server"), "--service", "wms", "--target", target}, flags...)...)
 }
@@ -65,7 +67,7 @@ func (c *cluster) startListener(identity string, arguments ...string) string {
 // echoService is an echo server hosted through edge-2 and proxied through edge-1.
 type echoService struct {
 	target, proxyAddress string
-	host                 *process
+	host                 *launcher.Process
 }
 
 func (c *cluster) startEchoService() echoService {

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 const downloadSize = 100 << 20
@@ -88,13 +90,13 @@ func TestDevStopsPausedChildrenAndRestartsNone(t *testing.T) {
 	}
 	requireNames(t, c.listItems("routers"), "edge-1", "edge-2", "edge-3", "transit-1", "transit-2", "transit-3")
 
-	c.Controllers[0].kill()
+	c.Controllers[0].Kill()
 	c.waitForQuorum(c.Controllers[1:]...)
 	c.runAsAdmin("get", "services", "--controller", c.Controllers[0].API).requireExit(exitFailure)
 	pauseNodes(c.Controllers[1], c.Routers[0])
-	c.supervisor.stop()
+	c.supervisor.Stop()
 	for _, node := range slices.Concat(c.Controllers, c.Routers) {
-		if node.isRunning() {
+		if node.IsRunning() {
 			t.Errorf("%s outlived holdfast dev", node.Name)
 		}
 	}
@@ -113,7 +115,7 @@ func TestConcurrentUploadsEndWithHalfClose(t *testing.T) {
 				return err
 			}
 			defer conn.Close()
-			_ = conn.SetDeadline(time.Now().Add(commandTimeout))
+			_ = conn.SetDeadline(time.Now().Add(launcher.CommandTimeout))
 			go func() {
 				_, _ = conn.Write(payload)
 				_ = conn.(*net.TCPConn).CloseWrite()

@@ -224,10 +224,10 @@ func TestTunnelFailsClosedUntilRemoved(t *testing.T) {
 		"for family in 4 6; do ip -$family route flush table 18502; done",
 		"for family in 4 6; do for priority in 5191 5195; do ip -$family rule delete priority $priority; done; done",
 	} {
-		tunnel.pause()
+		tunnel.Pause()
 		s.laptop.require(damage)
 		requireClosed(damage)
-		tunnel.resume()
+		tunnel.Resume()
 		waitForEchoes(t, damage, routes)
 	}
 	if _, err := exec.LookPath("nft"); err == nil {
@@ -235,9 +235,9 @@ func TestTunnelFailsClosedUntilRemoved(t *testing.T) {
 		waitForEchoes(t, "firewall reload", routes)
 	}
 
-	tunnel.stop()
+	tunnel.Stop()
 	requireClosed("stopped")
-	s.startTunnel("restarted").kill()
+	s.startTunnel("restarted").Kill()
 	requireClosed("killed")
 	waitUntil(t, convergenceTimeout, "an uncovered name resolves", func() error { return s.laptop.checkOutput("getent hosts www.example", "192.0.2.80") })
 	s.removeTunnel()
@@ -283,7 +283,7 @@ func TestTunnelRepliesToConnectionsFromCoveredSubnets(t *testing.T) {
 	// For a forwarded packet, the kernel checks the reverse path without the firewall's mark.
 	s.laptop.require("echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter")
 	waitForEchoes(t, "running", forwarded)
-	tunnel.kill()
+	tunnel.Kill()
 	waitForEchoes(t, "killed", slices.Concat(local, forwarded))
 }
 
@@ -359,10 +359,10 @@ func TestEveryNameServerAnswersCoveredNamesThroughTunnel(t *testing.T) {
 
 	// A power loss ends the guard process too, so resolv.conf stays as it is, and it empties conntrack.
 	edited := s.laptop.require("cat /etc/resolv.conf")
-	for _, guard := range strings.Fields(s.laptop.require(fmt.Sprintf("cat /proc/%d/task/*/children", tunnel.handle.Pid))) {
+	for _, guard := range strings.Fields(s.laptop.require(fmt.Sprintf("cat /proc/%d/task/*/children", tunnel.PID()))) {
 		s.laptop.require("kill -KILL " + guard)
 	}
-	tunnel.kill()
+	tunnel.Kill()
 	s.laptop.enter(func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
 	for current, expected := range answers {
 		waitForAnswer(t, current, "www.example.", expected)

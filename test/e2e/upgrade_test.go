@@ -84,7 +84,7 @@ func TestRollingUpgrade(t *testing.T) {
 			}
 			upgradeNodes := func(nodes []*node) {
 				for _, upgraded := range nodes {
-					upgraded.stop()
+					upgraded.Stop()
 					requireProgress("traffic flows without " + upgraded.Name)
 					upgraded.Command[0] = currentPath
 					c.startNodes(upgraded)

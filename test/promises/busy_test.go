@@ -45,7 +45,7 @@ func exchangeBursts(ctx context.Context, connection *sdk.Conn, id uint64, random
 }
 
 func countDescriptors(n *node) (int, error) {
-	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.process.Pid))
+	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.PID()))
 	return len(entries), err
 }
 

@@ -157,7 +157,7 @@ func TestRevocationClosesCircuitOfStaleOwner(t *testing.T) {
 	c.startRelays()
 	pair := c.openPairs(c.openDialer(), "revoked", "", 1)[0]
 	for _, informed := range c.revokeBehindOwner(pair)[1:] {
-		c.requireNoError(informed.process.Signal(syscall.SIGKILL))
+		c.requireNoError(informed.Signal(syscall.SIGKILL))
 	}
 	c.requireReset(pair, degradedRevocationBound)
 }
@@ -181,7 +181,7 @@ func TestOnlyFlaggedServiceClosesOnSessionExpiry(t *testing.T) {
 	time.Sleep(limit + 2*time.Second)
 	c.requireTransfer(flagged)
 	for _, controller := range c.Controllers {
-		controller.terminate(syscall.SIGKILL)
+		controller.Kill()
 	}
 	c.requireReset(flagged, limit+time.Second)
 	time.Sleep(2 * time.Second)
@@ -198,9 +198,9 @@ func TestHostWritesFirstOnIdleStreamsAfterTransitFailure(t *testing.T) {
 		time.Sleep(4 * time.Second)
 		transit := c.Routers[findNodeIndex(c.Routers, c.listDialerCircuits(c.admin...)[0].Path[1])]
 		for _, controller := range killedControllers {
-			controller.terminate(syscall.SIGKILL)
+			controller.Kill()
 		}
-		c.requireNoError(transit.process.Signal(signal))
+		c.requireNoError(transit.Signal(signal))
 		start := c.readClock()
 		ctx, cancel := c.newTimeoutContext(repairPeriod)
 		defer cancel()
@@ -314,7 +314,7 @@ func TestRecoveryEndsGrantThatItUndoes(t *testing.T) {
 	abortConnection(grantAndDial(idleGrantee))
 	connection := grantAndDial(grantee)
 	for _, n := range lost {
-		n.terminate(syscall.SIGKILL)
+		n.Kill()
 	}
 	c.requireNoError(waitUntil(convergenceTimeout, func() error {
 		_, err := runHoldfast("", "cluster", "recover", "--data-dir", survivors[0].DataDirectory, "--survivors", strings.Join(listNames(survivors), ","), "--confirm")

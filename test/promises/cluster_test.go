@@ -2,8 +2,6 @@ package promises
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,13 +10,13 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wirrin-logistics/holdfast/internal/auth/oidc/oidctest"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	"github.com/wirrin-logistics/holdfast/sdk"
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 // convergenceTimeout bounds the waits for which the product promises no shorter limit.
@@ -49,12 +47,10 @@ const baseManifest = `
 
 // cluster is one `holdfast dev`, its hosts and its clients.
 type cluster struct {
-	AdminIdentity string  `json:"admin_identity"`
-	CAFile        string  `json:"ca_file"`
-	Controllers   []*node `json:"controllers"`
-	Routers       []*node `json:"routers"`
+	AdminIdentity, CAFile string
+	Controllers, Routers  []*node
 
-	recorder  `json:"-"`
+	recorder
 	t         *testing.T
 	directory string
 	// hosts includes the proxies.
@@ -84,19 +80,10 @@ func startCluster(t *testing.T, directory string, limit time.Duration) *cluster 
 	go c.measureSchedulingDelays(t.Context())
 	c.workload, c.stopWorkload = context.WithCancel(context.Background())
 	c.requireNoError(os.MkdirAll(c.resolvePath("logs"), 0o700))
-	c.startProcess("dev", binaryPath, "dev", "--dir", directory, "--session-ttl", limit.String(), "--max-isolation", limit.String())
-	c.requireNoError(waitUntil(convergenceTimeout, func() error {
-		content, err := os.ReadFile(c.resolvePath("cluster.json"))
-		return errors.Join(err, json.Unmarshal(content, c))
-	}))
-	for role, nodes := range map[role][]*node{roleController: c.Controllers, roleRouter: c.Routers} {
-		for _, n := range nodes {
-			process, err := os.FindProcess(n.PID)
-			c.requireNoError(err)
-			n.role, n.process = role, process
-			t.Cleanup(func() { n.terminate(syscall.SIGKILL) })
-		}
-	}
+	supervisor := c.startProcess("dev", binaryPath, "dev", "--dir", directory, "--session-ttl", limit.String(), "--max-isolation", limit.String())
+	started := launcher.WaitForDevCluster(t, supervisor.Process, directory)
+	c.AdminIdentity, c.CAFile = started.AdminIdentity, started.CAFile
+	c.Controllers, c.Routers = c.adoptNodes(roleController, started.Controllers), c.adoptNodes(roleRouter, started.Routers)
 	c.admin = c.openEndpoints(c.AdminIdentity)
 	_, err := c.runAsAdmin(baseManifest, "apply", "-f", "-")
 	c.requireNoError(err)
@@ -107,6 +94,16 @@ func startCluster(t *testing.T, directory string, limit time.Duration) *cluster 
 		c.devices = append(c.devices, c.openClient(fmt.Sprintf("device-%d", index), "device", sdk.WithRouters(routers...)))
 	}
 	return c
+}
+
+// adoptNodes gives each node a role, and kills its latest process when the test ends.
+func (c *cluster) adoptNodes(role role, started []*launcher.Node) (nodes []*node) {
+	for _, each := range started {
+		n := &node{Node: *each, role: role}
+		c.t.Cleanup(func() { n.Kill() })
+		nodes = append(nodes, n)
+	}
+	return nodes
 }
 
 func (c *cluster) startHosts() {
@@ -143,9 +140,9 @@ func (c *cluster) startHosts() {
 }
 
 func (c *cluster) startProcess(name string, command ...string) *node {
-	n := &node{Name: name, Command: command, role: roleHost}
+	n := &node{Node: launcher.Node{Name: name, Command: command}, role: roleHost}
 	c.requireNoError(n.start(c.resolvePath("logs")))
-	c.t.Cleanup(func() { n.terminate(syscall.SIGKILL) })
+	c.t.Cleanup(func() { n.Kill() })
 	return n
 }
 
@@ -187,7 +184,7 @@ func (c *cluster) enrollExisting(actorFile, name, path string) error {
 // disableTicketCache restarts routers with ticket_cache: off.
 func (c *cluster) disableTicketCache(routers ...*node) {
 	for _, router := range routers {
-		router.terminate(syscall.SIGKILL)
+		router.Kill()
 		configFile := router.Command[len(router.Command)-1]
 		config, err := os.ReadFile(configFile)
 		c.requireNoError(err)

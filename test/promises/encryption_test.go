@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -50,7 +49,7 @@ func TestRoutersHoldNoPayload(t *testing.T) {
 	// With different routers at its ends, the path also crosses a transit router.
 	for name, router := range map[string]string{"proxy": ingressRouter, "udp-proxy": ingressRouter, "host-3": egressRouter} {
 		process := c.hosts[findNodeIndex(c.hosts, name)]
-		process.terminate(syscall.SIGKILL)
+		process.Kill()
 		process.Command = append(process.Command, "--router", router)
 		c.requireNoError(process.start(c.resolvePath("logs")))
 	}
@@ -77,7 +76,7 @@ func TestRoutersHoldNoPayload(t *testing.T) {
 	countInRouters := func(content []byte) map[string]int {
 		counts := map[string]int{}
 		for _, router := range c.Routers {
-			count, err := countInMemory(router.process.Pid, content)
+			count, err := countInMemory(router.PID(), content)
 			if errors.Is(err, fs.ErrPermission) {
 				t.Skipf("this system does not let a process read the memory of its descendants: %v", err)
 			}

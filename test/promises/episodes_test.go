@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -298,9 +299,9 @@ func (j *injector) runForcedRecovery() {
 	}
 	j.restoreNodes(diskIntact, lost...)
 	for _, n := range lost {
-		j.expectWithin(checkRecovery, n.Name+" of the old epoch exits", 15*time.Second, n.checkExited)
-		_ = n.process.Kill()
-		j.requireNoError(waitUntil(convergenceTimeout, n.checkExited))
+		j.expectWithin(checkRecovery, n.Name+" of the old epoch exits", 15*time.Second, n.CheckExited)
+		_ = n.Signal(syscall.SIGKILL)
+		j.requireNoError(waitUntil(convergenceTimeout, n.CheckExited))
 		n.fault = &fault{interval: interval{Start: start}, Node: n.Name, Kind: faultKill, Role: n.role}
 	}
 	j.restoreNodes(diskEmpty, lost...)

@@ -59,10 +59,10 @@ func (j *injector) logEvent(format string, arguments ...any) {
 
 func (j *injector) injectFault(kind string, nodes ...*node) {
 	for _, n := range nodes {
-		j.expect(checkConvergence, n.isRunning(), "%s has not exited by itself at %s", n.Name, j.readClock())
+		j.expect(checkConvergence, n.IsRunning(), "%s has not exited by itself at %s", n.Name, j.readClock())
 		n.fault = &fault{interval: interval{Start: j.readClock()}, Node: n.Name, Kind: kind, Role: n.role}
 		j.logEvent("%s %s", kind, n.Name)
-		_ = n.process.Signal(map[string]syscall.Signal{faultKill: syscall.SIGKILL, faultPause: syscall.SIGSTOP, faultTerminate: syscall.SIGTERM}[kind])
+		_ = n.Signal(map[string]syscall.Signal{faultKill: syscall.SIGKILL, faultPause: syscall.SIGSTOP, faultTerminate: syscall.SIGTERM}[kind])
 	}
 	if kind == faultPause {
 		// Delivery of SIGSTOP to the other threads is asynchronous.
@@ -70,7 +70,7 @@ func (j *injector) injectFault(kind string, nodes ...*node) {
 		return
 	}
 	for _, n := range nodes {
-		j.requireNoError(waitUntil(convergenceTimeout, n.checkExited))
+		j.requireNoError(waitUntil(convergenceTimeout, n.CheckExited))
 	}
 }
 
@@ -88,7 +88,7 @@ func (j *injector) restoreNodes(disk diskState, nodes ...*node) {
 		}
 		if n.fault.Kind == faultPause {
 			j.logEvent("resume %s", n.Name)
-			j.requireNoError(n.process.Signal(syscall.SIGCONT))
+			j.requireNoError(n.Signal(syscall.SIGCONT))
 		} else {
 			j.logEvent("start %s, disk=%s", n.Name, disk)
 			if disk != diskIntact && n.DataDirectory != "" {
@@ -105,10 +105,10 @@ func (j *injector) restoreNodes(disk diskState, nodes ...*node) {
 // copyDisks takes the copies that diskOld restores, then waits until witnesses have heard of later writes.
 func (j *injector) copyDisks(nodes ...*node) {
 	for _, n := range nodes {
-		_ = n.process.Signal(syscall.SIGSTOP)
+		_ = n.Signal(syscall.SIGSTOP)
 		time.Sleep(20 * time.Millisecond)
 		err := replaceDirectory(n.DataDirectory+".old", n.DataDirectory)
-		_ = n.process.Signal(syscall.SIGCONT)
+		_ = n.Signal(syscall.SIGCONT)
 		j.requireNoError(err)
 	}
 	time.Sleep(1500 * time.Millisecond)

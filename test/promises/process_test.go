@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +9,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
+	"github.com/wirrin-logistics/holdfast/test/poll"
 )
 
 type role string
@@ -24,66 +25,23 @@ const (
 
 // node is an entry of cluster.json, or another process of the run.
 type node struct {
-	Name          string   `json:"name"`
-	Region        string   `json:"region"`
-	API           string   `json:"api"`
-	DataDirectory string   `json:"data_dir"`
-	PID           int      `json:"pid"`
-	Command       []string `json:"command"`
-
-	role    role
-	process *os.Process
+	launcher.Node
+	role role
 	// fault is set while the node is killed or paused.
 	fault *fault
 }
 
 func (n *node) start(logDirectory string) error {
-	logFile, err := os.OpenFile(filepath.Join(logDirectory, n.Name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
+	started, err := launcher.StartProcess(filepath.Join(logDirectory, n.Name+".log"), n.Command...)
+	if err == nil {
+		n.Process = started
 	}
-	defer logFile.Close()
-	command := exec.Command(n.Command[0], n.Command[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
-	if err := command.Start(); err != nil {
-		return err
-	}
-	n.process = command.Process
-	go func() { _ = command.Wait() }()
-	return nil
-}
-
-func (n *node) isRunning() bool {
-	return n.process != nil && n.process.Signal(syscall.Signal(0)) == nil
-}
-
-// terminate sends signal and returns once the process has exited.
-func (n *node) terminate(signal syscall.Signal) {
-	if !n.isRunning() {
-		return
-	}
-	_ = n.process.Signal(signal)
-	if waitUntil(10*time.Second, n.checkExited) != nil {
-		n.terminate(syscall.SIGKILL)
-	}
-}
-
-func (n *node) checkExited() error {
-	if n.isRunning() {
-		return fmt.Errorf("%s is running", n.Name)
-	}
-	return nil
+	return err
 }
 
 // waitUntil polls check until it returns nil, and returns its last error after timeout.
 func waitUntil(timeout time.Duration, check func() error) error {
-	deadline := time.Now().Add(timeout)
-	for delay := 5 * time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
-		if err := check(); err == nil || time.Now().After(deadline) {
-			return err
-		}
-		time.Sleep(delay)
-	}
+	return poll.Schedule{Timeout: timeout, Interval: 5 * time.Millisecond, MaxInterval: 100 * time.Millisecond}.WaitUntil(check)
 }
 
 // commandError is a nonzero exit of the binary.
@@ -95,16 +53,11 @@ type commandError struct {
 func (e *commandError) Error() string { return fmt.Sprintf("exit code %d: %s", e.exitCode, e.message) }
 
 func runHoldfast(input string, arguments ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
-	defer cancel()
-	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, binaryPath, arguments...)
-	command.Stdin, command.Stderr = strings.NewReader(input), &stderr
-	output, err := command.Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		return output, &commandError{exit.ExitCode(), strings.TrimSpace(stderr.String())}
+	result, err := launcher.RunCommand(context.Background(), binaryPath, input, arguments...)
+	if _, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = &commandError{result.ExitCode, strings.TrimSpace(result.Stderr)}
 	}
-	return output, err
+	return []byte(result.Stdout), err
 }
 
 // replaceDirectory gives target the regular files of source, or none if source is empty.

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/wirrin-logistics/holdfast/test/launcher"
 )
 
 var (
@@ -26,8 +26,7 @@ var (
 	outputDirectory = flag.String("output", "", "absolute directory that keeps each seed's logs, data and history.json")
 )
 
-// binaryPath is built from source unless HOLDFAST_BINARY names an installed binary.
-var binaryPath = os.Getenv("HOLDFAST_BINARY")
+var binaryPath string
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 4 && os.Args[1] == hostArgument {
@@ -36,17 +35,9 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	if binaryPath == "" {
-		directory, err := os.MkdirTemp("", "holdfast-promises-")
-		if err != nil {
-			panic(err)
-		}
-		defer os.RemoveAll(directory)
-		binaryPath = filepath.Join(directory, "holdfast")
-		if output, err := exec.Command("go", "build", "-o", binaryPath, "../../cmd/holdfast").CombinedOutput(); err != nil {
-			panic(fmt.Sprintf("go build: %v\n%s", err, output))
-		}
-	}
+	var cleanup func()
+	binaryPath, cleanup = launcher.PrepareBinary()
+	defer cleanup()
 	m.Run()
 }
 
@@ -95,7 +86,7 @@ func runSeed(t *testing.T, seed uint64) {
 	if healthy {
 		c.settleWrites()
 		// A UDP client cannot close its flow, so the proxy would keep it until its idle timeout.
-		c.datagramProxy.terminate(syscall.SIGTERM)
+		c.datagramProxy.Stop()
 		c.expectWithin(checkConvergence, "no controller holds a closed circuit", convergenceTimeout, c.checkNoCircuits)
 	}
 	c.loadHostEvents()

@@ -28,7 +28,7 @@ type partition struct {
 func (c *cluster) startRelays() {
 	listenLine := regexp.MustCompile(`(?m)^(listen|advertise):.*\n`)
 	for _, controller := range c.Controllers {
-		controller.terminate(syscall.SIGTERM)
+		controller.Stop()
 		configFile, target := controller.Command[len(controller.Command)-1], strings.Replace(controller.API, "127.0.0.1", controllerHost, 1)
 		config, err := os.ReadFile(configFile)
 		c.requireNoError(err)
@@ -52,8 +52,8 @@ func (c *cluster) partitionNodes(first, second []*node) {
 	cut := &partition{map[string][]int{}, make(chan struct{})}
 	for _, a := range first {
 		for _, b := range second {
-			cut.blockedPIDs[a.Name] = append(cut.blockedPIDs[a.Name], b.process.Pid)
-			cut.blockedPIDs[b.Name] = append(cut.blockedPIDs[b.Name], a.process.Pid)
+			cut.blockedPIDs[a.Name] = append(cut.blockedPIDs[a.Name], b.PID())
+			cut.blockedPIDs[b.Name] = append(cut.blockedPIDs[b.Name], a.PID())
 		}
 	}
 	c.partition.Store(cut)

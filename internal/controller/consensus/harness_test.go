@@ -24,6 +24,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/protocol"
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
+	"github.com/wirrin-logistics/holdfast/test/poll"
 )
 
 const testDirectory = "/data/controller"
@@ -67,14 +68,7 @@ func requireError(t testing.TB, err, expected error) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
-}
+var waitUntil = poll.Schedule{Timeout: 30 * time.Second, Interval: 10 * time.Millisecond}.RequireCondition
 
 func encodeCommand(t testing.TB, transaction *apiv1.Transaction) []byte {
 	t.Helper()

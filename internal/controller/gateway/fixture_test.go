@@ -22,6 +22,7 @@ import (
 	"github.com/wirrin-logistics/holdfast/internal/wire/transport"
 	apiv1 "github.com/wirrin-logistics/holdfast/proto/holdfast/v1"
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
+	"github.com/wirrin-logistics/holdfast/test/poll"
 )
 
 const (
@@ -183,11 +184,7 @@ func (f *fixture) describeDevice(id uint32) *wirev1.Device {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	poll.Schedule{Timeout: testTimeout, Interval: 5 * time.Millisecond}.RequireCondition(f.t, description, condition)
 }
 
 func (f *fixture) expectError(description string, err, expected error) {
