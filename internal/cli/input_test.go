@@ -36,7 +36,7 @@ func TestDirectoryWithToolFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	requireResult(t, "validate -f site", 0, "1 objects", "later.yaml defines no object", "old is not read")
+	requireResult(t, "validate -f site", 0, "1 object is", "later.yaml defines no object", "old is not read")
 	requireResult(t, "validate -f site -f site/old", 0, "2 objects", "not in Unicode form NFC")
 	requireResult(t, "validate -f comments", 2, "holds no")
 	requireResult(t, "validate -f site/later.yaml", 2, "later.yaml:1: the file defines no object")
