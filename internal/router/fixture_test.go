@@ -122,7 +122,12 @@ type device struct {
 func (f *fixture) connectDevice(credentials *pki.Credentials) *device {
 	d := &device{fixture: f, credentials: credentials, secured: f.dialRouter(credentials, protocol.Edge)}
 	d.frames = transport.NewConn(d.secured, transport.Limits{MaxFrameSize: 1 << 20, MaxQueueSize: 256 << 20})
-	d.beacon = d.receiveMessage().GetWelcome().GetBeacon()
+	// An overloaded router sends its Load first.
+	var welcome *wirev1.Welcome
+	for welcome == nil {
+		welcome = d.receiveMessage().GetWelcome()
+	}
+	d.beacon = welcome.Beacon
 	return d
 }
 

@@ -101,7 +101,7 @@ func (g *Gateway) SweepCircuits() {
 			g.sweepIngress(router, scope)
 		}
 	}
-	// A burst on many processors shows in the dials' p99. One scans 50 million records a second if scope skips most.
+	// A burst on many processors shows in the dials' p99. One is enough if scope skips most records.
 	ingresses := g.listIngresses()
 	if !scope.IsAll || last.maxSweeperCount <= 1 {
 		sweepIngresses(ingresses)

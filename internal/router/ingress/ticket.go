@@ -11,7 +11,7 @@ import (
 	wirev1 "github.com/wirrin-logistics/holdfast/proto/holdfast/wire/v1"
 )
 
-// maxListenerCount bounds the listeners of a ticket, of which one answer lists at most 17, and service.withdrawn.
+// maxListenerCount bounds the listeners of a ticket, of which one answer lists at most 18, and service.withdrawn.
 const maxListenerCount = 32
 
 // permission is what controllers have said about one listener. Its arrays are in the order of the listener's routes.key.
