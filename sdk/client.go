@@ -109,26 +109,26 @@ func (c *Client) await(ctx context.Context, start func(now clock.Instant, done f
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	var observed chan struct{}
-	outcome := make(chan error, 1)
+	type outcome struct {
+		err      error
+		observed chan struct{}
+	}
+	outcomes := make(chan outcome, 1)
 	c.driver.Lock()
-	cancel := start(c.driver.Now(), func(err error) {
-		observed = c.observed
-		outcome <- err
-	})
+	cancel := start(c.driver.Now(), func(err error) { outcomes <- outcome{err, c.observed} })
 	c.driver.Unlock()
 	select {
-	case err := <-outcome:
-		if observed != nil {
+	case result := <-outcomes:
+		if result.observed != nil {
 			select {
-			case <-observed:
+			case <-result.observed:
 			case <-ctx.Done():
 			}
 		}
-		return err
+		return result.err
 	case <-ctx.Done():
 		c.driver.Run(func(now clock.Instant) { cancel(now, ctx.Err()) })
-		return <-outcome
+		return (<-outcomes).err
 	}
 }
 
