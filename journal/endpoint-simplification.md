@@ -5,7 +5,7 @@
 [Switching mechanisms off](connect-path-size.md) had found 300 lines of the connect path. The next guess was that a redesign of the endpoint, the SDK and the
 device would find 1,500 more, in layers that only forward, state that is stored twice, and containers of our own.
 
-**It found 537, so the aim is missed.** The counts of timers and detectors hardly moved: one duration and one kind of pacer are gone, and three retries share their code.
+**It found 538, so the aim is missed.** The counts of timers and detectors hardly moved: one duration and one kind of pacer are gone, and three retries share their code.
 
 ## Removed
 
@@ -18,7 +18,7 @@ Lines are those of non-test Go files.
 | 026684e | The host's table of slots | `ordered.Map` | -89 |
 | 5c855d9 | Two probe budgets, at a stream and at the ingress. The linked blocks of `fifo.Queue`. | `liveness.Credit`. A slice. | -70 |
 | b03b69a | A type that forwarded a router's events to its hosted services | `hosting.Host` queues them | -64 |
-| After 9c479e6 | | A blocking call of the SDK again passes its result by value. 1dde49c had added an allocation. | +1 |
+| 0d8409b | | A blocking call of the SDK again passes its result by value. 1dde49c had added an allocation. | 0 |
 | 7e5c64f | | The second fault below | +6 |
 
 ## Price
