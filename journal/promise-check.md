@@ -292,7 +292,7 @@ Every fix has a test that failed before it.
 These were found by reading, and have no reproduction:
 
 - An idle stream that leaves a silent but running ingress needs up to 16 s to notice and may queue for 20 s at a saturated one. Its host waits 26 s.
-- A router misses denials that follow an incomplete presence log, or that it first hears from a controller without history.
+- A router misses denials that follow an incomplete presence log, or that it first hears from a controller without history. [Since fixed](status-fan-out.md#faults-found-on-the-way), as is the next.
 - A prefetch that a lagging controller answers is not repeated before the first dial.
 - A compromised router can list an intercepted address as a router's. The tunnel then excludes that address, and traffic to it takes the default route.
 
