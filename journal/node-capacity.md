@@ -38,7 +38,7 @@ v0.3.0 against 8068797, alternately, three runs each, on a 32-core VM **whose ho
 | Its longest latency, ms | 40 (59) | 25 (51) | |
 
 On quieter cores, one run each, the first row was 120 and 367. The eight cores were under half busy (8.6 µs a frame), so that figure is limited by the closed loop's 1,600 frames, the generator or the withheld time.
-It does not show the lock's limit. Forwarding still takes the router's lock for each frame.
+It does not show the lock's limit. Forwarding then took the router's lock for each frame.
 
 The searches of `bench overload` in those runs measured the withheld time: the nodes were under 70% busy at their "capacity". A `host` reached 2,114 (906) against 1,910 (1,701) connects a second, and no pair with handshakes finished.
 In an earlier pair on a quiet VM, with 16 cores for each side and `--peers 12`, the other nodes saturated those cores at about 17,000 connects a second. So only the node's CPU for a connect compares, from one run each:
@@ -54,6 +54,19 @@ In an earlier pair on a quiet VM, with 16 cores for each side and `--peers 12`, 
 
 **Logins were not shown to keep their floor of 30,000.** Offered 32,000 on that starved VM, v0.3.0 served them in two runs of three, and the new code 27,100 (22,700). Scaling 48,000 by the CPU for a login predicts 37,000.
 If a quiet machine disagrees, revert 6f785cd.
+
+## Forwarding without the lock
+
+The lock was the limit after all. A segment needs only its two links' state, so the table publishes an immutable map of the links that are up, and each reader forwards from it (d72ce0a).
+8fe7385 against 3cf3f32, alternately on a quiet 32-core VM, `bench forward --duration 2s`. Thousands of frames a second, the median and the worst of three:
+
+| Frames in flight for each link | One core, before | After | Eight cores, before | After |
+|---|---|---|---|---|
+| 16 | 396 (384) | 379 (371) | 548 (541) | 622 (620) |
+| 64 | 435 (411) | 438 (410) | 558 (554) | 2,534 (2,399) |
+
+With 16 the router uses 2.7 of its cores: the loop's 1,600 frames each wait twice for a shared write. The benchmark sends only segments.
+Opens are about a quarter of the reference load's frames and still take the lock for their admission, so a router that carries only connects gains less. That was not measured.
 
 ## A host with 320,000 streams
 
