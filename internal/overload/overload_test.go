@@ -131,7 +131,7 @@ func TestLevelHoldsBackSourcesThatNeverReturn(t *testing.T) {
 	m := newModel(1)
 	m.isRelayed = true
 	m.offer(10, time.Second)
-	if m.offer(10, 4*time.Second); float64(m.servedCount) < 0.8*4*taskCapacity {
+	if m.offer(10, 4*time.Second); float64(m.servedCount) < 0.85*4*taskCapacity {
 		t.Errorf("served_count=%d, expected about %.0f", m.servedCount, 4*taskCapacity)
 	}
 	m.offer(0.5, 2500*time.Millisecond)

@@ -17,7 +17,7 @@ import (
 
 const (
 	// roundDuration is the time in which a turn and the following pass over the input should end. Established streams wait that long.
-	roundDuration = 10 * time.Millisecond
+	roundDuration = 5 * time.Millisecond
 	// MinOpenTurnLength keeps established streams from starving opens. maxTurnGrowth bounds a turn, as a multiple of the least.
 	MinOpenTurnLength = 8
 	maxTurnGrowth     = 32
@@ -53,6 +53,8 @@ type Config struct {
 	Node string
 	// MinTurnLength is the least number of tasks that start between two passes over the input.
 	MinTurnLength int
+	// IsBackground makes the turns aim at half of roundDuration, so that they shrink before those of another Scheduler do.
+	IsBackground bool
 	// AfterInput may be nil if input never waits. Every task then starts at once.
 	AfterInput AfterInput
 }
@@ -124,7 +126,7 @@ func (s *Scheduler) Submit(now clock.Instant, task Task) {
 func (s *Scheduler) runTurn(now clock.Instant) {
 	s.maxDelay = max(s.maxDelay, s.queue.Delay(now))
 	s.updateLevel(now)
-	if now.Sub(s.turnEndedAt) > roundDuration {
+	if round := now.Sub(s.turnEndedAt); round > roundDuration || s.config.IsBackground && round > roundDuration/2 {
 		s.turnLength = max(s.turnLength-s.turnLength/4, s.config.MinTurnLength)
 	} else if s.queue.Len() > 0 {
 		s.turnLength = min(s.turnLength+1+s.turnLength/8, maxTurnGrowth*s.config.MinTurnLength)

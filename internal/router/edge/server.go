@@ -76,7 +76,7 @@ func NewServer(environment *machine.Environment, options Options) *Server {
 		Environment: environment, pool: options.Pool, links: options.Links, ingress: options.Ingress, egress: options.Egress,
 		accounts: map[uint64]*account{}, announced: &wirev1.Welcome{},
 	}
-	s.idleResumptions = overload.NewScheduler(overload.Config{Node: "the ingress", MinTurnLength: overload.MinOpenTurnLength, AfterInput: options.AfterInput})
+	s.idleResumptions = overload.NewScheduler(overload.Config{Node: "the ingress", MinTurnLength: overload.MinOpenTurnLength, IsBackground: true, AfterInput: options.AfterInput})
 	s.reportTimer.Fire = s.reportChanges
 	s.pool.RunAtHeartbeat(s.sweepDevices)
 	return s

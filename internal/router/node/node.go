@@ -86,7 +86,7 @@ func New(now clock.Instant, options Options) *Node {
 	}
 	name := fmt.Sprintf("router %q", options.Name)
 	n.Scheduler = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: overload.MinOpenTurnLength, AfterInput: options.AfterInput})
-	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: minHandshakeTurnLength, AfterInput: options.AfterInput})
+	n.Handshakes = overload.NewScheduler(overload.Config{Node: name, MinTurnLength: minHandshakeTurnLength, IsBackground: true, AfterInput: options.AfterInput})
 	environment := &n.Environment
 	n.Pool = controllers.NewPool(now, environment, controllers.Options{Address: options.Address, Clock: options.Clock, State: options.State, Handler: handler{n}})
 	n.Links = link.NewTable(environment, handler{n})
