@@ -283,14 +283,6 @@ func (h *busyHost) serveConn(conn *Conn) {
 	conn.driver.Lock()
 	key := conn.stream.key
 	conn.driver.Unlock()
-	h.driver = driver.New(driver.Config{BeforeUnlock: func(lockedAt clock.Instant) {
-		hold := clock.ReadProcessClock().Sub(lockedAt)
-		h.maxHold = max(h.maxHold, hold)
-		h.totalHold += hold
-		if hold > 2*time.Millisecond {
-			h.longHoldCount++
-		}
-	}})
 	// The callers are outside the heap, so they hold no expanded key.
 	key.Evict()
 	h.callers[index].key = key
