@@ -2,22 +2,36 @@
 
 ## Problem
 
-The connect path is the non-test code of devices, routers, their transport and runtime, and the controller's gateway. It was to end the work on failover,
-missing knowledge and overload smaller than it began. The guess was that the new mechanisms had made many old ones redundant.
+The connect path is the non-test code of devices, routers, their transport and runtime, the SDK, and the controller's gateway, routing, decisions, presence and circuit records.
+It was to end the work on failover, missing knowledge and overload smaller than it began. **The aim is missed by 2,731 lines,** and so are those for mechanisms.
 
-**The guess was wrong, and the aim is missed.** About 300 lines could go, of the 3,700 that were added.
+| | v0.3.0, regrouped (010fca9) | Before the second pass (8fe7385) | After it (83b2d21) | Aim |
+|---|---|---|---|---|
+| Lines | 31,719 | 35,491 | 34,450 | fewer |
+| Controller | 7,822 | 8,395 | 7,745 | |
+| Router | 7,544 | 10,218 | 10,177 | |
+| Endpoint and SDK | 11,559 | 12,325 | 11,656 | |
+| Transport, runtime and admission | 4,794 | 4,553 | 4,872 | |
+| Named durations | 176 | 202 | 203 | 130 |
+| Pacers | 14 | | 17 | 7 |
+| Failure detectors | 14 | | 15 | 5 |
+| Retry layers | 8 | | 10 | 3 |
 
-| | 010fca9, before that work | Before these removals | After them, with about 380 lines that others added meanwhile |
-|---|---|---|---|
-| Lines | 31,560 | 34,854 | 34,944 |
-| Named durations (aim: 130) | 167 | 181 | 189 |
+Before the regrouping, v0.3.0 (bd0df5d) had 31,608 lines. Durations are the package-level constants of that type, counted by a script. In the last three rows v0.3.0's figures are from its review,
+and the new ones from the lists below. Those were made from constants and types, and by another reader, so a difference of two means nothing.
 
-## Method
+| | |
+|---|---|
+| Pacers | Levels; the credit for probes; the throttle for full lines; idle resumptions; a connection's window; a stream's congestion window; a batcher's window and interval; its optional items; the budget of controller retries; requests and announcements of routes; the window of circuit reports; an egress's sweep; identities' budgets at a controller; its inline budget; its status slots; its pause between rounds; its save of presence |
+| Detectors | `liveness.Detector` on links, control connections and attachments; a link's lost probes; a connection's stall; a router's keepalive timeout; a controller's silent ticks; its suspicion of a router; the listener monitor; route probes; a stream's overdue acknowledgment; a host's limit on a client's silence; a device's stalled ingress; audits; a target's health check |
+| Retry layers | A stream's open; the dial's next listener; the device's next ingress; a device's requests; the router's hedge among controllers; a batcher's backoff; unconfirmed tickets; circuit reports; closes; a host's path requests |
+
+## First pass: switching mechanisms off
+
+The guess was that the new mechanisms had made many old ones redundant. It was wrong: about 300 lines could go, of the 3,700 that had been added.
 
 On d8ac09d, 40 mechanisms were switched off one at a time, and the directed tests of `internal/sim/dataplane` and the package's own tests ran on each.
 A mechanism was removed only if no behavioural test failed and something else does its job. `deadcode` found the unreachable functions.
-
-## Removed
 
 | Commit | What | What does its job | Lines | Price |
 |---|---|---|---|---|
@@ -51,7 +65,7 @@ About 2 million circuits in 3,700 tables, opened and closed in turn. Three alter
 The bound is 100, so there is no margin left. `TestLiveBytesPerCircuit` passed the second row, because it does not close circuits and reopen them.
 The map does not shrink before the ingress's next epoch.
 
-## Removals that failed
+### Removals that failed
 
 | Switched off | A test that failed |
 |---|---|
@@ -73,7 +87,7 @@ the egress's retention and history, each notice of lost links or routers, and `i
 Not tried, for a reason on record: inline scheduling (160,000 lookups a second against 274,000), the gateway's budgets (`TestFloodSpendsOnlyItsOwnBudget`), and running
 the router on the endpoint's driver, which would change its behaviour under overload.
 
-## Mechanisms that no test needs
+### Mechanisms that no test needs
 
 None of those tests failed without the following. They stay because nothing else does their job, so each lacks a test.
 
@@ -82,6 +96,44 @@ None of those tests failed without the following. They stay because nothing else
 - The count that refreshes a device's offer, and `repeatAudit`.
 - The link's restart after a slow sample, and the router's repetition of a refusal.
 
-## What is left
+## Second pass: redesign
 
-No large duplicate remains. Another 3,000 lines can go only with behaviour that a test or a promise requires, or with the support of v0.3.0 peers.
+The first pass concluded that no large duplicate remained. That was partly wrong: rewriting parts removed 1,245 lines, while other commits added 204.
+
+| Commit | Change | Lines |
+|---|---|---|
+| 793a371 | Derive routes and announcements from fewer structures | -360 |
+| 5306055 | Run each lane of the controller's scheduler in order, and drop caches and wrappers | -267 |
+| 8f43b1d | Derive endpoint state that was stored twice | -170 |
+| 1dde49c | Make sdk.Client the shell of the device's state machine | -151 |
+| 026684e | Keep a host's streams, sessions and accounts in ordered.Map | -89 |
+| 5c855d9 | Share one probe credit between streams and the ingress, and make fifo.Queue a slice | -70 |
+| b03b69a | Let a router's hosted services queue their own events | -64 |
+| 6a8bc5c | Let the first check of a session share the waiters of dials | -32 |
+| 7f0dbd7 | Keep denials across a router's restart, and fix four small faults | -23 |
+| b13a160 | Move tickets and routes back to a returned region a few at a time | -19 |
+
+### In the controller
+
+| Removed | What does its job | Price |
+|---|---|---|
+| Floyd-Warshall, and a second search for constrained paths | One Dijkstra search, cached for each source on first use | [A route entry takes a third longer](status-fan-out.md#results) |
+| The indexes of core links and of reporting neighbors, and a second copy of each router | A scan of the transit routers, and one immutable view | A router's connect costs two to six times as much |
+| A service's cached tiers for each region and router | A sort for each ticket | Not measured for services with thousands of listeners |
+| Separate tracking of changed and of excluded listeners | A selection is announced if it differs from the last | |
+| Ordered and parallel lanes, a lane for reports, and a reader that waits for room | Every lane runs in order, and is bounded by its fair queue | One router's logins use one worker |
+| The estimate of sweepers, and the cache that skipped the search for provisional terminators | One sweeper unless everything is checked; a scan each second | Not measured |
+| Separate caches of the signing key and the key set; linked lists of attachments | One cache; a slice with room for one | |
+
+Three alternating runs of 8fe7385 and 7f0dbd7 at scale 0.2, on 8 cores that other work also used. At 250,000 circuits a second none failed, and one cost 12.9, 11.8 and 13.2 µs before,
+and 11.8, 12.4 and 13.8 after. At 30,000 logins a second one cost 104, 122 and 129 µs before, and 123, 130 and 136 after. But the generator lagged by up to 364 ms, and 0 to 18% of the logins failed before,
+and 0.3 to 0.8% after. **So these runs do not show the floor for logins.**
+
+Considered and kept:
+
+| Mechanism | Why |
+|---|---|
+| Identities' budgets | A fair queue shares processors. It does not bound what one device writes to the access log, or the large replies that fill its router's connection. |
+| Decoding large circuit reports on a worker | A takeover would wait in memory decoded, at several times the size |
+| The hedge, the backoff and the second opinion of a router's requests | They answer silence, failure and missing knowledge, and each has its own test |
+| Circuit records in chunks | The bound of 100 bytes for a circuit has no margin |
