@@ -93,3 +93,23 @@ The power failed at one controller, at all five, at three and then the only rout
 | No answer | 504 | 20 |
 
 All 1,585 connects succeeded, also while no controller ran. The slowest took 1.6 s, and so did the longest stall of the stream, whose 23 MB were intact. The router was down for 1 s.
+
+## Power loss and the access log, at 3cf3f32
+
+Six virtual machines: five controllers, and one with two routers, `host`, `proxy` and the clients. For 130 s, ten HTTPS writers created two services in each write,
+three loops opened connections, and one stream echoed random bytes. The load was closed-loop.
+The power failed at one controller, at all five, at three, at all five, and at all five with their disks capped at 200 IOPS. Writes paused for 0.6, 3.8, 6.7, 3.9 and 8.2 s.
+
+| Answer to the write | Count | Present at all five controllers |
+|---|---|---|
+| Acknowledged | 19,700 | 19,700, each with its own index |
+| `NO_QUORUM`, the slowest in 493 ms | 186 | 0 |
+| `OUTCOME_UNKNOWN`, the slowest in 648 ms | 4 | 1 |
+| No answer | 539 | 15 |
+
+No write applied in part. All 7,388 connects succeeded, the slowest in 19 ms, and the stream's 25 MB were intact. The routers kept their power in this run.
+
+A reader sees an event before it is synced, so a client cannot know which events must survive. The log syncs every second.
+An event therefore counted as synced if its controller still answered, on the same TLS connection, 2.5 s after the event was read.
+All 26,993 such events were unchanged at the end, and every controller had recorded its gaps as `dropped`.
+The final logs held 7,390 circuits, which is the number opened: the connects, the stream and one first probe.

@@ -105,3 +105,23 @@ The verdicts are model-labelled, by a model that had written none of these chang
 | `TestOrderedLaneKeepsOrderAcrossWorkers` has one class | Accepted. Reports use only one. |
 | The two-way share of a line is 80%, the demo's fault is harder, and `TestRoutesComeFromControllerThatKnowsSome` asserts more | Stricter |
 | `test/e2e` repeats a write after `NO_QUORUM` or `OUTCOME_UNKNOWN` until the test first interrupts a controller (d2c1976) | Accepted, though weaker. A stall of the shared disk is a real loss of quorum, the repeat keeps the request ID and is logged, and writes after a fault are as strict as before. But these tests no longer notice a healthy cluster that refuses one write, as one did in [the second check](promise-check.md#second-check). |
+
+## Changes since 8fe7385
+
+The verdicts are model-labelled, by a model that wrote no code of the connect path.
+
+| Change | Verdict |
+|---|---|
+| The six answers that end a throttle are 75 ms apart, instead of simultaneous (8a9e803) | Accepted. The throttle now ends gradually by design, so this takes 450 ms. |
+| In `TestReplayedOpenDeliversNothing`, a flow's datagram follows its open (8f43b1d) | As strict. An open no longer carries a datagram, and the assertion is the same. |
+| `TestIdleStreamsYieldAtSaturatedRouter` waits 18 s instead of `IdleMoveTimeout` less 2 s (62b9d98) | The same limit: that constant fell from 20 s to 13 s. |
+| `TestTimerInequalities` has two inequalities for one (62b9d98) | Stricter |
+| `TestLevelHoldsBackSourcesThatNeverReturn` demands 85% again (85419e6) | Stricter. It undoes a weakening that is listed above. |
+| `TestOrderedLaneKeepsOrderAcrossWorkers` fills half of a lane, instead of five lanes' worth (5306055) | Accepted. A full lane now refuses a task instead of blocking its submitter, and the assertion on order is the same. |
+| The presence test counts attachments instead of list nodes (7f0dbd7) | As strict. The nodes are gone. |
+| The router tests' device skips messages before the welcome (ac9ff62) | The fixture was wrong: a busy router may send its load first. |
+| `BenchmarkBusyHost` was ported to the shared driver (46d93e3) | Broken: it replaced the driver at every connection. Fixed in 83b2d21. |
+
+The reviewer itself moved the process launchers of `test/e2e` and `test/promises` into `test/launcher`, and five polling loops into `test/poll` (4169bde). That change has had no second review.
+Each caller of a check keeps its timeout and interval. Three details of `test/promises` now follow `test/e2e`: it polls for a process's exit every 5 ms, polls for `cluster.json` every 100 ms, and sends SIGCONT after SIGTERM.
+The consensus tests keep their launcher, which runs no controller, and the data plane's simulation keeps its `waitUntil`, which advances simulated time.
