@@ -23,6 +23,8 @@ const (
 	// been listenerExited for exitedTimeout, or unreachable for offlineTimeout.
 	exitedTimeout  = 3 * time.Second
 	offlineTimeout = 15 * time.Second
+	// offlineSpread separates the deadlines of listeners that failed together, since the reports of their closes would delay logins.
+	offlineSpread = 4 * time.Second
 )
 
 // reachability is what the ingress has observed of a listener. Without a frame from the listener it only rises.
@@ -176,7 +178,8 @@ func (l *listener) findCloseDeadline() (clock.Instant, *apiv1.Error) {
 		return l.monitor.changedAt.Add(exitedTimeout), reason
 	}
 	// After CIRCUIT_LOST the client would wait as long again for the same listener.
-	return max(l.monitor.firstProbeAt, l.offlineAt).Add(offlineTimeout), newError(apierror.NoTerminator, "the listener has been offline for %s", offlineTimeout)
+	timeout := offlineTimeout + time.Duration(uint64(l.binding)%uint64(offlineSpread))
+	return max(l.monitor.firstProbeAt, l.offlineAt).Add(timeout), newError(apierror.NoTerminator, "the listener has been offline for over %s", offlineTimeout)
 }
 
 // classifySilence explains an overdue probe. A silent egress counts only if the first transit router of some route answers.
