@@ -64,6 +64,7 @@ type herdResult struct {
 	ResidentConnects  workload.Latencies    `json:"resident_connects"`
 	Echoes            workload.Latencies    `json:"echoes"`
 	GeneratorLagP99Ms workload.Milliseconds `json:"generator_lag_p99_ms"`
+	ResidentLagP99Ms  workload.Milliseconds `json:"resident_lag_p99_ms"`
 	// IngressChangeCount is summed over the devices, and SpareDeviceCount counts those that end at the spare router.
 	IngressChangeCount uint64 `json:"ingress_changes"`
 	SpareDeviceCount   int    `json:"devices_at_spare"`
@@ -95,9 +96,10 @@ func (n remoteNetwork) Dial(ctx context.Context, address string) (net.Conn, erro
 // herdBench is a network whose first ingress is under test. The next peerCount will be lost, and any other is the spare.
 type herdBench struct {
 	*overloadOptions
-	network              *roleNetwork
-	displaced, residents *connectLoad
-	streams              []*establishedStreams
+	network   *roleNetwork
+	displaced *connectLoad
+	residents residentLoad
+	streams   []*establishedStreams
 }
 
 func (b *herdBench) listLost() []*testbed.Process {
@@ -133,7 +135,8 @@ func (o *overloadOptions) startHerd(ctx context.Context, bed *testbed.Testbed) (
 			network.remoteAddresses = append(network.remoteAddresses, n.addresses[name])
 		}
 	}
-	residents, err := n.startClients(ctx, "resident", o.clientCount, func(int) []string { return fallbacks[:1] })
+	b.residents = residentLoad{Router: fallbacks[0], Services: n.services, Seed: o.seed, Duration: o.duration}
+	b.residents.IdentityFiles, err = n.EnrollIdentities(ctx, "resident", o.clientCount)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +146,6 @@ func (o *overloadOptions) startHerd(ctx context.Context, bed *testbed.Testbed) (
 	if err != nil {
 		return nil, err
 	}
-	b.residents = newConnectLoad(residents, n.services, rand.NewPCG(o.seed, 0))
 	b.displaced = newConnectLoad(devices, n.services, rand.NewPCG(o.seed, 1))
 	for _, service := range services {
 		opened, err := openStreams(ctx, bed, devices, service, len(devices), maxProbedCount/len(services))
@@ -176,13 +178,9 @@ func (b *herdBench) startStreamHost(ctx context.Context) (services []string, err
 	return services, err
 }
 
-// offerConnects returns the outcomes of both populations.
-func (b *herdBench) offerConnects(ctx context.Context, duration time.Duration) (displaced, residents []outcome) {
-	var running sync.WaitGroup
-	running.Go(func() { residents = b.residents.offer(ctx, loadPhase{residentRate, duration})[0] })
-	displaced = b.displaced.offer(ctx, loadPhase{float64(b.herd.deviceCount) / herdDialInterval.Seconds(), duration})[0]
-	running.Wait()
-	return displaced, residents
+// offerConnects returns the outcomes of the devices that lose their router.
+func (b *herdBench) offerConnects(ctx context.Context, duration time.Duration) []outcome {
+	return b.displaced.offer(ctx, loadPhase{float64(b.herd.deviceCount) / herdDialInterval.Seconds(), duration})[0]
 }
 
 // waitUntilLeft returns the time from start until readIngress names no lost router for any index below count. It gives up after b.duration.
@@ -207,11 +205,16 @@ func (o *overloadOptions) measureHerd(ctx context.Context, bed *testbed.Testbed,
 		return result, err
 	}
 	tested, devices := b.network.nodes[roleIngress][0], b.displaced.clients
+	var polling sync.WaitGroup
+	var residents residentResult
+	var residentErr error
+	b.residents.MeasuredFrom = time.Now().Add(2 * protocol.DeviceKeepalive)
+	polling.Go(func() { residents, residentErr = b.network.runResidents(ctx, b.residents) })
 	// The streams become idle meanwhile.
 	b.offerConnects(ctx, protocol.DeviceKeepalive)
 	initial, initialErr := tested.ReadUsage()
 	initialAt := time.Now()
-	b.offerConnects(ctx, protocol.DeviceKeepalive)
+	b.offerConnects(ctx, time.Until(b.residents.MeasuredFrom))
 	before, beforeErr := tested.ReadUsage()
 	lostAt := time.Now()
 	for _, lost := range b.listLost() {
@@ -221,7 +224,6 @@ func (o *overloadOptions) measureHerd(ctx context.Context, bed *testbed.Testbed,
 			go lost.Kill()
 		}
 	}
-	var polling sync.WaitGroup
 	polling.Go(func() {
 		result.AttachedMs = b.waitUntilLeft(lostAt, len(devices), func(index int) string { return devices[index].Router() })
 	})
@@ -230,7 +232,7 @@ func (o *overloadOptions) measureHerd(ctx context.Context, bed *testbed.Testbed,
 			return b.streams[index%len(b.streams)].streams[index/len(b.streams)].Conn.(*sdk.Conn).Route().Ingress
 		})
 	})
-	displaced, residents := b.offerConnects(ctx, o.duration)
+	displaced := b.offerConnects(ctx, o.duration)
 	polling.Wait()
 	after, afterErr := tested.ReadUsage()
 	for _, device := range devices {
@@ -254,13 +256,13 @@ func (o *overloadOptions) measureHerd(ctx context.Context, bed *testbed.Testbed,
 		}
 	}
 	result.LostStreamCount = int(lostCount.Load())
-	result.GeneratorLagP99Ms = findLagP99(residents)
+	result.GeneratorLagP99Ms = findLagP99(displaced)
+	result.ResidentConnects, result.ResidentLagP99Ms = residents.Connects, residents.LagP99Ms
 	result.CPUShareBefore = math.Round((before.CPUSeconds-initial.CPUSeconds)/lostAt.Sub(initialAt).Seconds()*100) / 100
 	result.CPUSecondsAfter = math.Round((after.CPUSeconds-before.CPUSeconds)*10) / 10
 	result.PeakRSSMiB = after.PeakRSSBytes >> 20
-	var displacedErr, residentErr, echoErr error
+	var displacedErr, echoErr error
 	result.DisplacedConnects, displacedErr = summarize(displaced)
-	result.ResidentConnects, residentErr = summarize(residents)
 	result.Echoes, echoErr = summarize(echoes)
 	return result, errors.Join(ctx.Err(), initialErr, beforeErr, afterErr, displacedErr, residentErr, echoErr)
 }
