@@ -54,6 +54,26 @@ func TestShedStreamIsRefusedWithProof(t *testing.T) {
 	}
 }
 
+func TestRepeatedOpensOfShedStreamsReadAsOverloaded(t *testing.T) {
+	h := newPausedHost(t)
+	clients := []*dial{h.dial(DialOptions{}), h.dial(DialOptions{}), h.dial(DialOptions{})}
+	h.run(overload.RefusalTimeout + testRoundTrip)
+	// The first refusals are lost.
+	for _, isDown := range []bool{true, false} {
+		h.setRouteDown(protocol.RouteFirst, isDown)
+		h.setRouteDown(protocol.RouteSecond, isDown)
+		if isDown {
+			h.resume()
+		}
+		h.run(3 * time.Second)
+	}
+	for index, client := range clients {
+		if !client.IsRefused() || !errors.Is(client.endError, apierror.Overloaded) {
+			t.Errorf("dial index=%d: is_refused=%t error=%v, expected an authenticated OVERLOADED", index, client.IsRefused(), client.endError)
+		}
+	}
+}
+
 func TestShedHandshakeCostsNothingAndIsRepeated(t *testing.T) {
 	h := newPausedHost(t)
 	before := h.host.usage
