@@ -20,7 +20,9 @@ All 22 ran with seed 1 on a shared 32-core machine. v0.3.0's figures, under the 
 | Probes with no link used up the probe credit, so dials took up to 9 s after the line returned. | c3f6da5 |
 | The throttle for full lines failed dials for 5 s after a brief stall. | 9f0bfa8 |
 
-## `overload.yaml`: not fixed
+## `overload.yaml`
+
+[The cause was found later](starved-links.md), and the suspect below was only the smaller part of it.
 
 | Processors | v0.3.0 | Now |
 |---|---|---|
