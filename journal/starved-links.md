@@ -57,3 +57,13 @@ Starting it at once would have let any device bypass the turns with a flag.
 
 - The 5,800 connection attempts after the power cut of `site-outages.yaml` match the search for a standby: 960 devices try each of their site's 6 routers once. The scenario passes on 12 cores.
 - An idle client waited 0.5 to 1 s before it replaced a lost ingress, where v0.3.0 waited 0.1 to 1 s. That is restored. `host-speaks-first.yaml` was not run again.
+
+## The last runs
+
+[The manual](../docs/performance.md#overload) has the figures of 83b2d21's product, with seeds 41 and 43 and 300 identities, on which nothing was tuned. Two benchmarks ran at a time. These are not explained:
+
+- An ingress on a quarter of a core passed 4,812 connects a second for 3 s. For 60 s it failed 42% and later 12% at that rate, 43% at 4,427, 11% at 3,448, and 0.7% at 3,172. The search ran out of time there.
+  So it served fewer just above its capacity than at twice that. A level that overshoots is one suspect, and a machine that once stalled the generator for 4 s is the other.
+- Beside the flood of unread downloads, the others' p99 was 516 to 693 ms, where no flood had caused more than 76 ms.
+- Transit routers and egresses are still too cheap for five cores to overload them alone, even on an eighth of a core.
+- `--node herd --standby` with 12,000 devices needs 24,000 sockets in one process, and ran out of descriptors. At 8a9e803 about 7,800 had found their standby before the loss, and 21 of the residents' 1,549 connects failed.
