@@ -94,3 +94,25 @@ v0.3.0 against aea7db1, alternately on a 32-core VM, with `bench login --rate 30
 | Circuits: failed; µs each | 0, 0, 0; 18, 19, 21 | 0, 3,237, 0; 20, 27, 22 |
 
 Every run with a failure waited 38 to 121 s for the hypervisor. At 32,000 logins a second the new code failed 0, 559 and 2,602, and v0.3.0 none. So 30,000 holds with no margin, and the standard library stays.
+
+## The release against v0.3.0
+
+[Performance](../docs/performance.md#one-machine) has the medians of three alternating runs. The Result section above predates them.
+
+| Figures | Commit | Method |
+|---|---|---|
+| Forwarding; CPU for a connect; logins and circuits | 96372f0 | A VM of their own. `bench forward --window 64 --duration 2s`; `bench overload --peers 8 --factor 0 --duration 3s` at fixed rates, so these are costs and not searched capacities; `--duration 4s`. The first pair waited 107 and 34 s for the hypervisor and has most of the worst figures. The others waited 3 to 15 s. |
+| Wake-ups, lines and [overlays](../docs/comparison.md) | 0163cf6 | 8 cores of a busy VM. Wake-ups were counted for 20 s, from 25 s after the start. |
+| Lookups and writes beside etcd | 717c1cb | A quiet VM, `--duration 2s` |
+| The busy host | 83b2d21 | One run. On one core it had 30,000 streams. |
+
+A connect costs 1.8 times less at a transit router, 1.6 at an egress, 1.05 at an ingress and 1.15 at `host`, and the same with a handshake. **None reaches the aim of 2, or 1.3.**
+An ingress's profile is now writes 25%, reads 18% and its state machine 26%, with no step of that above 7%. `host` spends 32% on connecting to its server, and 23% on writing to it and closing.
+
+`bench dial --scale 10 --survivors 2 --rate 75000 --duration 120s` gave no result within a limit of 210 s that I had set. Whether it was only slow to set up is unknown.
+
+Routers, hosts and controllers in the [scenario without faults](wake-ups.md) at scale 0.04 took 2.67, 3.31 and 2.93 cores at 0163cf6, and 2.99, 3.07 and 3.30 at b970a67, alternately.
+The controllers fell from 0.71 to 0.44 cores, and the routers rose from 1.67 to 1.91.
+
+The busy host held its lock 41% of the time at 12,000 connects a second, for at most 13 ms, and its slowest echo took 73 ms beside a forced collection.
+At 24,000 it held it 87% of the time, served 7,151, and its echoes had a p99 of 5.3 s, and of 18 s while the backlog drained. That was not profiled. The benchmark's callers obey no level.
