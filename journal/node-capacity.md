@@ -116,3 +116,6 @@ The controllers fell from 0.71 to 0.44 cores, and the routers rose from 1.67 to 
 
 The busy host held its lock 41% of the time at 12,000 connects a second, for at most 13 ms, and its slowest echo took 73 ms beside a forced collection.
 At 24,000 it held it 87% of the time, served 7,151, and its echoes had a p99 of 5.3 s, and of 18 s while the backlog drained. That was not profiled. The benchmark's callers obey no level.
+
+A connect through `proxy` took 7.1 (8.0) ms in `peers overlays`, against v0.3.0's 1.9 (4.5). Two later runs of the same executable with `--flows 200 --duration 2s` took 1.3 ms, as did one with four times the threshold for shared writes.
+So the cause is not shown. The guess: once connects overlap, 500 a second make 1,500 changes of flow, each hop then holds frames for 1 ms, and that keeps them overlapping.
