@@ -118,4 +118,6 @@ The busy host held its lock 41% of the time at 12,000 connects a second, for at 
 At 24,000 it held it 87% of the time, served 7,151, and its echoes had a p99 of 5.3 s, and of 18 s while the backlog drained. That was not profiled. The benchmark's callers obey no level.
 
 A connect through `proxy` took 7.1 (8.0) ms in `peers overlays`, against v0.3.0's 1.9 (4.5). Two later runs of the same executable with `--flows 200 --duration 2s` took 1.3 ms, as did one with four times the threshold for shared writes.
-So the cause is not shown. The guess: once connects overlap, 500 a second make 1,500 changes of flow, each hop then holds frames for 1 ms, and that keeps them overlapping.
+With the first flags and a busy machine, three alternating runs took 7.5 (8.9) ms with `busySwitchCount` at 24, and 1.5 (5.1) ms with 96. So the wait for shared writes is the cause.
+Probably overlapping connects reach 1,500 changes of flow a second, and the waits then keep them overlapping. The constant stays at 24, because with 96 a hop with 1,500 to 6,000
+changes a second shares no writes. That cost was not measured, and every figure above, and those of overload, used 24.
