@@ -57,9 +57,7 @@ type cluster struct {
 // newCluster returns a cluster with no nodes. A failed test prints its logs.
 func newCluster(t *testing.T) *cluster {
 	t.Helper()
-	ports, err := dev.ReservePorts()
-	requireNoError(t, err)
-	t.Cleanup(ports.Release)
+	ports := launcher.ReservePorts(t)
 	c := &cluster{t: t, directory: t.TempDir(), ports: ports}
 	requireNoError(t, os.Mkdir(c.resolvePath("logs"), 0o700))
 	t.Cleanup(c.printLogsOnFailure)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wirrin-logistics/holdfast/internal/cli/dev"
 	"github.com/wirrin-logistics/holdfast/test/poll"
 )
 
@@ -57,4 +58,15 @@ func WaitForDevCluster(t testing.TB, supervisor *Process, directory string) (clu
 		node.Process = &Process{handle: handle}
 	}
 	return cluster
+}
+
+// ReservePorts returns loopback ports that no outgoing connection takes while their process is down.
+func ReservePorts(t testing.TB) *dev.PortBlock {
+	t.Helper()
+	ports, err := dev.ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	return ports
 }

@@ -124,16 +124,9 @@ func (c *cluster) startHosts() {
 	_, err = c.runAsAdmin(fmt.Sprintf("kind: Terminator\nname: direct\nservice: %s\nrouter: %s\ntarget: %s\n", routerService, hostingRouter, target.Addr()), "apply", "-f", "-")
 	c.requireNoError(err)
 
-	// The proxies get loopback ports that were free a moment ago.
-	reservation, err := net.Listen("tcp", "127.0.0.1:0")
-	c.requireNoError(err)
-	c.proxyAddress = reservation.Addr().String()
-	datagramReservation, err := net.ListenPacket("udp", "127.0.0.1:0")
-	c.requireNoError(err)
-	c.proxyDatagramAddress = datagramReservation.LocalAddr().String()
+	ports := launcher.ReservePorts(c.t)
+	c.proxyAddress, c.proxyDatagramAddress = ports.NextAddress(), ports.NextAddress()
 	identityFile := c.enroll("proxy", "device")
-	reservation.Close()
-	datagramReservation.Close()
 	c.hosts = append(c.hosts, c.startProcess("proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", c.proxyAddress))
 	c.datagramProxy = c.startProcess("udp-proxy", binaryPath, "proxy", "--identity", identityFile, "--service", tunnelService, "--listen", "udp://"+c.proxyDatagramAddress)
 	c.hosts = append(c.hosts, c.datagramProxy)
@@ -144,6 +137,12 @@ func (c *cluster) startProcess(name string, command ...string) *node {
 	c.requireNoError(n.start(c.resolvePath("logs")))
 	c.t.Cleanup(func() { n.Kill() })
 	return n
+}
+
+// readLogTail returns the end of the output of n, which says why it has exited.
+func (c *cluster) readLogTail(n *node) []byte {
+	content, _ := os.ReadFile(c.resolvePath("logs/" + n.Name + ".log"))
+	return content[max(0, len(content)-8<<10):]
 }
 
 func (c *cluster) requireNoError(err error) {

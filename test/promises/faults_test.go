@@ -59,6 +59,9 @@ func (j *injector) logEvent(format string, arguments ...any) {
 
 func (j *injector) injectFault(kind string, nodes ...*node) {
 	for _, n := range nodes {
+		if !n.IsRunning() {
+			j.logEvent("%s has exited:\n%s", n.Name, j.readLogTail(n))
+		}
 		j.expect(checkConvergence, n.IsRunning(), "%s has not exited by itself at %s", n.Name, j.readClock())
 		n.fault = &fault{interval: interval{Start: j.readClock()}, Node: n.Name, Kind: kind, Role: n.role}
 		j.logEvent("%s %s", kind, n.Name)
