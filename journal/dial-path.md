@@ -3,7 +3,7 @@
 ## Problem
 
 The target is 250,000 dials a second on 8 cores, and 55% of a bare TLS server. The first version reached 168,000.
-The first round of changes reached 206,000 and [the second](#second-round) 495,000: see [the figures](../docs/performance.md#figures).
+The first round of changes reached 206,000 and [the second](#second-round) 495,000: see [the figures](../docs/performance.md).
 
 Runs are `holdfast-sim bench` on idle 32-core AMD EPYC VMs. One commit's rate varied by a quarter between runs, so the smaller changes are
 given as shares of the controller's CPU profile. Those marked "shared" come from single profiles on a heavily loaded machine.

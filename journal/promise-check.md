@@ -323,3 +323,46 @@ Seeds 2012 and 2014 were void: the test got no CPU for 222 of about 423 s. No ot
 **Seeds 2011 and 2013 got `NOT_READY` until 3.5 and 3.4 s after a restart, where 3 s are allowed.** As in the fourth check, the controller took about 1.5 s to listen, and then waited its 2 s for witnesses. The allowance is unchanged.
 The two seeds were repeated only to test that explanation, and their passing fixes nothing.
 At e5eb310 the package's directed tests also pass, and so do seeds 900000 to 900999 of `TestSimulation`.
+
+## Sixth check: the simplified connect path
+
+A sixth model, which wrote no code of the connect path, read most of the changes to it from 8fe7385 to 96372f0, and then ran the checks below.
+Reading found only a broken benchmark. No run showed a lost write, a wrong byte, a repeated request or access after a revocation.
+
+Of the faults that the fifth check left, 62b9d98 addresses the repeated open of a shed stream and the idle stream that outwaits its host.
+7f0dbd7 addresses the denial from a controller without history and the prefetch from a lagging one.
+
+### Failures that remain
+
+| Run | What happened | Cause |
+|---|---|---|
+| `TestPromises`, seed 3012 | A restarted controller answered `NOT_READY` for 3.5 s, where 3 s are allowed. | As for seeds 1002 and 2011: a slow start on starved cores, and then 2 s for witnesses. The allowance is unchanged. |
+| `TestPromises`, seed 3002 | A UDP `proxy` was gone 5.6 s after its restart, which ended the run. | Unknown, because its log was not kept. Its port was an ephemeral one, but a collision has a chance of under 0.1%. The seed passed when repeated for its logs, and none of 806 proxies exited that were started under similar faults. The test now reserves the ports, and prints the log of a process that it finds dead before a fault. |
+| `TestSimulation`, seed 1301508 | 2 s after a host replaced its listener, a dial with early data got `OUTCOME_UNKNOWN`, with no node down. | Not found |
+| Random cuts, 1 of 6 runs | All five controllers and one of three transit routers were killed. One dial failed, and a stream stalled for 6.8 s, until they had restarted. | Not found. Both routes of that ingress may have crossed the one router. |
+
+The last two appeared after the release's code was final. Whether the earlier code had them is not known.
+
+### Runs
+
+All ran on 12 shared cores. `TestPromises` had `-duration 2m`, or 90 s in the last row.
+
+| Seeds | Code | Flags | Load average | Failed |
+|---|---|---|---|---|
+| 3001, 3002 | 83b2d21 | `-partitions` | about 25 | 3002 |
+| 3011, 3012 | 37499ee | `-partitions` | about 90 | 3012 |
+| 3021, 3022 | 37499ee | `-uncached edge -writers 16` | not recorded | none |
+| 3031, 3032 | 37499ee | `-partitions` | about 20 | none |
+
+The directed runs used real processes in a network namespace. Their scripts were exploratory, and are not in the repository.
+
+| Run | Code | Result |
+|---|---|---|
+| Each router cut off from a random half of the controllers, with hosts that move, revocations, cut links and a lost data center | afbadbd, 4 runs; 37499ee, 2 runs | 121,176 dials. The one failure above is the only one to the host that stayed. No stream was lost. |
+| A host that shares one core with seven busy loops, offered 3,000 dials a second for 30 s, while a data center is lost | 717c1cb | 713 to 963 a second succeeded. No stream was lost, none paused for over 242 ms, and no dial failed after the load fell. |
+| An ingress under the same conditions | 717c1cb | It served all 3,000, so this did not overload it. |
+| A device is deleted, every router crashes, and only a stale controller remains | 717c1cb | 0 of 15 dials succeeded. |
+| `TestSimulation`, 3,000 new seeds each; `TestPartialKnowledge`, 500 | 83b2d21 and 37499ee; 37499ee | Only seed 1301508 failed. |
+| `TestRollingUpgrade` from v0.3.0, in both orders | afbadbd, 37499ee | No operation failed, of 248,593 in the second run. |
+| The 49 reproductions of v0.3.0's faults | 37499ee | 48 pass. A second gateway still does not know a wildcard's names, which is [a limit](tunnel-fail-closed.md). |
+| The README's "Try it", on a fresh clone | 092f2f8 | As described |

@@ -125,3 +125,6 @@ The verdicts are model-labelled, by a model that wrote no code of the connect pa
 The reviewer itself moved the process launchers of `test/e2e` and `test/promises` into `test/launcher`, and five polling loops into `test/poll` (4169bde). That change has had no second review.
 Each caller of a check keeps its timeout and interval. Three details of `test/promises` now follow `test/e2e`: it polls for a process's exit every 5 ms, polls for `cluster.json` every 100 ms, and sends SIGCONT after SIGTERM.
 The consensus tests keep their launcher, which runs no controller, and the data plane's simulation keeps its `waitUntil`, which advances simulated time.
+
+5bb1ad3 makes the simulator start the connects of an overloaded window in turns, after `overload.yaml` had failed on four shared cores. That is weaker.
+The wait counts as latency and a shed connect as a failure, and real devices share no run queue. But the routers are now offered less than the scenario's rate, so its passing does not show that they bear that rate.
