@@ -338,7 +338,7 @@ Of the faults that the fifth check left, 62b9d98 addresses the repeated open of 
 |---|---|---|
 | `TestPromises`, seed 3012 | A restarted controller answered `NOT_READY` for 3.5 s, where 3 s are allowed. | As for seeds 1002 and 2011: a slow start on starved cores, and then 2 s for witnesses. The allowance is unchanged. |
 | `TestPromises`, seed 3002 | A UDP `proxy` was gone 5.6 s after its restart, which ended the run. | Unknown, because its log was not kept. Its port was an ephemeral one, but a collision has a chance of under 0.1%. The seed passed when repeated for its logs, and none of 806 proxies exited that were started under similar faults. The test now reserves the ports, and prints the log of a process that it finds dead before a fault. |
-| `TestSimulation`, seed 1301508 | 2 s after a host replaced its listener, a dial with early data got `OUTCOME_UNKNOWN`, with no node down. | Not found |
+| `TestSimulation`, seed 1301508 | 2 s after a host replaced its listener, a dial with early data got `OUTCOME_UNKNOWN`, with no node down. | Three controllers had announced the change, but the ingress still offered the old listener from a ticket that it had not used. By one trace, that listener ended just then. |
 | Random cuts, 1 of 6 runs | All five controllers and one of three transit routers were killed. One dial failed, and a stream stalled for 6.8 s, until they had restarted. | Not found. Both routes of that ingress may have crossed the one router. |
 
 The last two appeared after the release's code was final. Whether the earlier code had them is not known.

@@ -127,4 +127,4 @@ Each caller of a check keeps its timeout and interval. Three details of `test/pr
 The consensus tests keep their launcher, which runs no controller, and the data plane's simulation keeps its `waitUntil`, which advances simulated time.
 
 5bb1ad3 makes the simulator start the connects of an overloaded window in turns, after `overload.yaml` had failed on four shared cores. That is weaker.
-The wait counts as latency and a shed connect as a failure, and real devices share no run queue. But the routers are now offered less than the scenario's rate, so its passing does not show that they bear that rate.
+The wait counts as latency and a shed connect as a failure, and real devices share no run queue. But the routers are now offered less than the scenario's rate, so its passing does not show that they bear that rate. It was reverted for that reason.
