@@ -162,11 +162,9 @@ func (d *Devices) connect(ctx context.Context, next *arrival) {
 	}
 	ctx, cancel := d.limitOperation(ctx, next.start)
 	defer cancel()
-	result := reply{err: d.awaitTurn(next), arrival: child.Now()}
+	var result reply
 	if record.Cold {
 		_ = next.previous.Close()
-	}
-	if record.Cold && result.err == nil {
 		result.err = source.lookUpServices(ctx, next.client, true)
 		result.arrival = child.Now()
 		record.LookupLatency = result.arrival - next.start - record.Lag

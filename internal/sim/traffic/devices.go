@@ -41,7 +41,6 @@ type Devices struct {
 	downloadedBytes atomic.Uint64
 	// operations tracks whatever records after the last arrival.
 	operations sync.WaitGroup
-	pacer      connectPacer
 }
 
 // group is this process's part of a group of the population.
