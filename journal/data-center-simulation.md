@@ -83,7 +83,7 @@ survivors were saturated, with their routers at 0.4 of a core. Writes rose from 
 T3 was 8.7 s, T6 5.1 s and T7 2.8 GiB, so P1, P2 and F1 failed, and one write without quorum got `OUTCOME_UNKNOWN`. From 165 s some east access machines saturated and did not recover, with 18,000 to 23,000 requests for routes a second and 709 lost streams.
 [The requests were cut afterwards](listener-reachability.md#what-full-scale-found). At scale 0.1 they now end within seconds of the fire, and **that has not run at full scale.**
 
-## The release's runs at scale 0.1
+## Before the gradual return, at scale 0.1
 
 e5eb310, six runs at once on five 8-core machines each. p99.9 in ms, warm / cold. No connect failed, and no stream was lost.
 
@@ -97,4 +97,41 @@ e5eb310, six runs at once on five 8-core machines each. p99.9 in ms, warm / cold
 | Region, 312 | 106 / 153 | | 132 / 226 | 150 / 242 | Passes |
 
 In each failed run, the violations that the report lists all cross one transit router, 1 to 3 s after the return. Nothing spreads the return in time: routes, tickets and handshakes all move back in its first seconds.
-The next thing to try is to give each ingress its own random delay of tens of seconds before it prefers a returned listener or route, while the present ones work.
+[The return was then made gradual](region-return.md).
+
+## The release's runs at scale 0.1
+
+96372f0, with each controller on a machine of its own and seven machines for the rest. Steal is the share of its processors' time that the worst machine lost, in its worst 20 s.
+
+The first ten runs had machines of 3 to 8 cores. **Eight were void:** three because I left too little time for set-up, and five for the generator's lag, with up to 74% steal. In one of those five, 11 connects failed.
+The two valid ones are seed 402 below, and seed 404 with `redial_within: 30s`, in which none failed and p99.9 after the fire was 430 / 618 ms.
+The next ten used the 60 of 84 machines that had the least steal under 12 s of load. All passed every check, and no connect failed.
+
+| Data center fire | After the fire | From 3 s | One survivor | After the return | Steal | T22 |
+|---|---|---|---|---|---|---|
+| 401 | 249 / 270 | 125 / 163 | 122 / 213 | 120 / 201 | | Met |
+| 402 | 258 / 336 | 177 / 336 | 124 / 214 | 122 / 201 | 40% | Missed |
+| 403 | 369 / 370 | 358 / 370 | 147 / 254 | 146 / 217 | 62% | Missed |
+| 405 | 250 / 319 | 124 / 165 | 123 / 250 | 120 / 198 | | Met |
+| 406 | 392 / 440 | 143 / 206 | 150 / 288 | 590 / 1,011 | 60% | Missed |
+| 402 again, on 24 cores of one machine | 239 / 300 | 133 / 167 | 127 / 245 | 135 / 221 | 3.2 cores on average | Met |
+| 403 again | 242 / 308 | 169 / 227 | 124 / 244 | 122 / 199 | 4.3 cores | Missed |
+| 406 again | 238 / 317 | 124 / 164 | 121 / 241 | 178 / 297 | 2.4 cores | Missed |
+
+| Region fire, alternately | Seed | After the fire | One survivor | After the return | Cores |
+|---|---|---|---|---|---|
+| b970a67 | 411; 412; 413 | 108 / 163; 104 / 154; 95 / 138 | 123 / 230; 138 / 235; 104 / 183 | 140 / 172; 152 / 200; 106 / 174 | 8.8; 8.0; 8.1 |
+| 96372f0 | 411; 412; 413 | 101 / 148; 100 / 154; 140 / 190 | 101 / 184; 110 / 215; 144 / 229 | 102 / 180; 111 / 182; 121 / 206 | 9.2; 9.2; 9.7 |
+
+## Full scale, after the fix of [the statuses](status-fan-out.md)
+
+120 machines with 554 to 636 cores. No stream was lost, nothing collapsed, and **all three runs failed P5.**
+
+| Commit, seed | After the fire | One survivor, or recovered | After the return | Failed | T3 | Where intact streams waited over 1 s |
+|---|---|---|---|---|---|---|
+| f7f1b52, 113 | 2,908 / 3,286 | 786 / 882 | never | 1,214 | 6.9 s | An access machine at 55 to 65% steal. The hottest host's at 52 to 57%, twice, as its heap grew. |
+| 6a8bc5c, 114, with a forced recovery | 360 / 800 | 222 / 229 | 115 / 159 | 786 | 4.3 s | Before the fire, one machine's links and control connections fell silent for 6 s. Every failed connect was there. I take that for its virtual network, without proof. |
+| 96372f0, 501 | 1,716 / 2,122 | 118 / 250 | 2,253 / 3,680 | 148 | 3.1 s | Two machines, at 63 to 81% and 64 to 76% steal. |
+
+Seed 114 had little steal, 5 cores in all against over 40, and so shows the product best. Its recovery took 1.06 s to the first write.
+Its cold tail is logins in the takeover's two seconds, with the controllers' machines 70 to 79% busy. Two of its access processes ran out of file descriptors.

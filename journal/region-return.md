@@ -32,7 +32,7 @@ p99.9 in ms after the return, at scale 0.1, one run each. The first two rows use
 And the simulated network gave a busy process one write of its peer for each read, before which the transport yielded, so a saturated process fell further behind (6045c79).
 
 **Wrong guess:** that a slow second 16 s after the fire was the close of all circuits to dead hosts. Spreading those closes over 4 s moved that second by three, and left it as slow and in one process.
-The change was not kept, and on the larger machines that second is not slow.
+On the larger machines that second is not slow. The spread came back for another reason: at full scale, 139 logins were slow in that second. Its gain was not measured.
 
 ## The throttle for full lines
 

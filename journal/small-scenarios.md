@@ -33,3 +33,5 @@ All 22 ran with seed 1 on a shared 32-core machine. v0.3.0's figures, under the 
 Repeated opens, pings and probes stay at several times the useful traffic for about 10 s after the load falls. The cause is not isolated.
 The scenario starves the process that holds the devices, and the SDK no longer has the gate that held such a process's work back. That is the first suspect.
 The benchmark of one overloaded node does not show it, because its clients have processors of their own.
+
+[The main cause was found later](starved-links.md).

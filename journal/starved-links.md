@@ -67,3 +67,8 @@ Starting it at once would have let any device bypass the turns with a flag.
 - Beside the flood of unread downloads, the others' p99 was 516 to 693 ms, where no flood had caused more than 76 ms.
 - Transit routers and egresses are still too cheap for five cores to overload them alone, even on an eighth of a core.
 - `--node herd --standby` with 12,000 devices needs 24,000 sockets in one process, and ran out of descriptors. At 8a9e803 about 7,800 had found their standby before the loss, and 21 of the residents' 1,549 connects failed.
+
+## The pacer was removed
+
+The review found that the simulator's pacer (5bb1ad3) lowers the load that routers are offered, after a run had failed. It was reverted.
+The figures above that include it are of a lighter workload, and `overload.yaml` on 4 cores still fails P5.
